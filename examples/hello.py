@@ -4,18 +4,19 @@
 import json
 import os
 import socket
+import subprocess
 import sys
 
 group = sys.argv[1]
 node = socket.socket(socket.AF_UNIX)
-node.connect(os.environ.get("HARROW_SOCKET", "/run/harrow/harrow.sock"))
+node.connect(os.environ.get("HARROW_SOCKET") or subprocess.check_output(["harrow", "status", "--socket-path"]).strip())
 
 
 def request(**fields):
     node.sendall(json.dumps(fields).encode() + b"\n")
 
 
-request(op="join", group=group)
+request(op="join", group=group, kept=False)  # docs/kept.md says how to take kept messages too
 request(op="send", group=group, ref="1", text="hello from Python", min_members=2)
 
 for line in node.makefile(encoding="utf-8"):

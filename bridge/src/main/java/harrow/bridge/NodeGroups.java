@@ -67,7 +67,7 @@ final class NodeGroups implements Groups {
 
   @Override
   public CompletableFuture<Optional<String>> join(String group) {
-    client.keeping().listen(group, keptListener);
+    client.keeping().listen(group, "harrow mqtt", keptListener);
     return answer(
         client
             .join(group)

@@ -175,7 +175,7 @@ public final class Client implements AutoCloseable {
                     result instanceof Outcome.Refused(String reason)
                         ? new HarrowException(reason, true)
                         : new HarrowException(
-                            "the node went away, and may or may not have kept it"));
+                            "the node went away or its disk failed, and it may or may not have kept it"));
               }
               outcome.complete(result);
             });
@@ -249,11 +249,14 @@ public final class Client implements AutoCloseable {
     session.revoke(statement);
   }
 
-  /** Disconnects for good. Open sends end unknown, and the listener is told nothing further. */
+  /**
+   * Disconnects for good. Open sends end unknown, and the listener is told nothing further. A kept
+   * message that is being handled gets a few seconds to be acknowledged.
+   */
   @Override
   public void close() {
     closed.countDown();
-    session.close();
+    keeping.close(() -> session.close());
   }
 
   private Semaphore window(Send send) {

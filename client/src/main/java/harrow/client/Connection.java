@@ -1,6 +1,7 @@
 package harrow.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.BindException;
@@ -22,6 +23,8 @@ import java.util.function.LongSupplier;
  */
 final class Connection implements AutoCloseable {
   private static final int HELLO_TIMEOUT_S = 10;
+  private static final int FLUSH_TIMEOUT_S = 2;
+  private static final JsonNode END = MissingNode.getInstance();
 
   /** How far a node's clock may stray from its machine's uptime. */
   private static final long STRAY_MS = 100;
@@ -32,6 +35,8 @@ final class Connection implements AutoCloseable {
   private final BlockingQueue<JsonNode> requests = new LinkedBlockingQueue<>();
   private final Thread writer =
       Thread.ofPlatform().daemon().name("harrow-writer").unstarted(this::writeAll);
+  private final CompletableFuture<Boolean> writtenOut = new CompletableFuture<>();
+  private volatile boolean mustFlush;
   private Runnable afterBatch = () -> {};
   private String node = "";
   private long originMs;
@@ -126,18 +131,34 @@ final class Connection implements AutoCloseable {
     requests.add(request);
   }
 
+  void writeBeforeClose(JsonNode request) {
+    mustFlush = true;
+    write(request);
+  }
+
+  /** Ends the writing, and waits a while for the socket to take what must not be dropped. */
+  void flush() {
+    if (mustFlush) {
+      requests.add(END);
+      writtenOut.completeOnTimeout(false, FLUSH_TIMEOUT_S, TimeUnit.SECONDS).join();
+    }
+  }
+
   private void writeAll() {
     try {
       JsonLines.Writer out = new JsonLines.Writer(Channels.newOutputStream(channel));
       List<JsonNode> batch = new ArrayList<>();
-      while (true) {
+      for (boolean last = false; !last; ) {
         batch.add(requests.take());
         requests.drainTo(batch);
+        last = batch.removeIf(JsonNode::isMissingNode);
         out.write(batch);
         batch.clear();
       }
     } catch (IOException | InterruptedException ended) {
       // The reader reports the end, once it has read all that the node had still to say.
+    } finally {
+      writtenOut.complete(true);
     }
   }
 

@@ -1,6 +1,7 @@
 package harrow.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
@@ -14,6 +15,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 
@@ -28,6 +30,9 @@ final class FileTransfers {
   private static final Duration LOOK = Duration.ofMillis(200);
 
   private final Keeping keeping;
+
+  /** All of a client's uploads share one window, since the node bounds what a client has open. */
+  private final Semaphore window = new Semaphore(WINDOW, true);
 
   FileTransfers(Keeping keeping) {
     this.keeping = keeping;
@@ -49,7 +54,7 @@ final class FileTransfers {
         piece = in.readNBytes(PIECE_BYTES)) {
       hash.update(piece);
       open.add(
-          keeping.ask(
+          askInTurn(
               KeptWire.request("upload", caption.group())
                   .put("upload", upload)
                   .put("offset", offset)
@@ -64,6 +69,16 @@ final class FileTransfers {
       bytesDone.accept(await(open.remove()).path("bytes").asLong());
     }
     return new KeptFile(name, offset, HexFormat.of().formatHex(hash.digest()));
+  }
+
+  private CompletableFuture<JsonNode> askInTurn(ObjectNode piece) throws InterruptedIOException {
+    try {
+      window.acquire();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    }
+    return keeping.ask(piece).whenComplete((_, _) -> window.release());
   }
 
   KeptFile download(

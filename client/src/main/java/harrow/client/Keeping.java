@@ -7,19 +7,17 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Duration;
-import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link Client}'s way to kept messages, their receipts and files. Any thread may call it, and
@@ -31,8 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class Keeping {
   static final String REF_PREFIX = "k";
 
-  /** A node that is killed may tell the last few messages again, and so many ids are remembered. */
-  private static final int REMEMBERED = 16 << 10;
+  private static final String NOT_HELD = "this node holds no message ";
 
   /** Sends with more fields, within the client's window. */
   interface Sender {
@@ -42,13 +39,12 @@ public final class Keeping {
   private final Supplier<Session> session;
   private final Sender sender;
   private final Consumer<Runnable> callbacks;
+  private final Handling handling = new Handling();
+  private final FileTransfers files = new FileTransfers(this);
   private final AtomicLong lastRef = new AtomicLong();
-  private final Map<String, Consumer<KeptEvent>> listeners = new ConcurrentHashMap<>();
+  private final Map<String, KeptConsumer> consumers = new ConcurrentHashMap<>();
   private final Set<Standing> standing = ConcurrentHashMap.newKeySet();
-  private final Map<Standing, String> followed = new ConcurrentHashMap<>();
-
-  /** Only the listener's thread uses it. */
-  private final SequencedSet<String> heard = new LinkedHashSet<>();
+  private final Set<Follower> followers = ConcurrentHashMap.newKeySet();
 
   Keeping(Supplier<Session> session, Sender sender, Consumer<Runnable> callbacks) {
     this.session = session;
@@ -81,41 +77,105 @@ public final class Keeping {
   }
 
   /**
-   * Tells the listener of a group's kept messages as early as can be: live ones in their view, and
-   * those that no client of this node has had. Call it before joining. A live one may overtake
-   * earlier ones that are still being fetched.
+   * Listens like {@link #listen(String, String, Consumer)}, as a consumer that is named after this
+   * program's main class or jar.
    */
   public void listen(String group, Consumer<KeptEvent> listener) {
-    listeners.put(group, listener);
+    listen(group, KeptConsumer.programName(), listener);
   }
 
-  /** Undoes {@link #listen}. Call it only outside the group. */
+  /**
+   * Tells the listener of a group's kept messages as early as can be: live ones in their view, and
+   * all others that this consumer has not had. Call it before joining. A live one may overtake
+   * earlier ones that are still being fetched.
+   *
+   * <p>A message counts as had when the listener returns. If it throws, or the program is killed
+   * first, the next run under that name is told again.
+   */
+  public void listen(String group, String consumer, Consumer<KeptEvent> listener) {
+    consume(
+        group,
+        consumer,
+        (event, acknowledge) -> {
+          listener.accept(event);
+          acknowledge.run();
+        });
+  }
+
+  /**
+   * Listens like {@link #listen(String, String, Consumer)}, for a program whose work goes on after
+   * its listener has returned. Each event comes with a task that acknowledges it, which any thread
+   * may run, in any order. This client is told of a message once, acknowledged or not.
+   */
+  public void consume(String group, String consumer, BiConsumer<KeptEvent, Runnable> listener) {
+    consumers.put(
+        group,
+        new KeptConsumer(
+            group,
+            consumer,
+            (event, acknowledge) ->
+                handling.run(() -> callbacks.accept(() -> listener.accept(event, acknowledge))),
+            request -> session.get().say(request)));
+  }
+
+  /** Undoes {@link #listen} or {@link #consume}. Call it only outside the group. */
   public void stopListening(String group) {
-    listeners.remove(group);
+    consumers.remove(group);
   }
 
   /**
    * Tells the follower of every kept message after the cursor, once and in its author's order, and
    * then of each new one as it reaches the disk. The client's listener no longer gets the live
-   * ones.
+   * ones. Those that the disk cannot take go to the follower all the same, as they come.
    *
    * @param after the cursor of an earlier event, or empty for all that the node holds
    */
-  public Subscription follow(String group, String after, Consumer<KeptEvent> follower) {
-    AtomicReference<String> cursor = new AtomicReference<>(after);
-    Standing subscription =
-        new Standing(
-            () ->
-                KeptWire.request("follow", group)
-                    .put("after", "".equals(cursor.get()) ? null : cursor.get()),
+  public Subscription follow(String group, String after, Consumer<KeptEvent> listener) {
+    Follower follower =
+        new Follower(
+            group,
+            after,
+            event -> handling.run(() -> callbacks.accept(() -> listener.accept(event))),
+            (id, task) -> unlessOnDisk(group, id, task));
+    followers.add(follower);
+    Subscription subscription =
+        subscribe(
+            follower::request,
             answer -> {
-              cursor.set(answer.path("cursor").asText(cursor.get()));
-              KeptWire.event(answer)
-                  .ifPresent(event -> callbacks.accept(() -> follower.accept(event)));
+              follower.onAnswer(answer);
               return KeptWire.failure(answer).isEmpty();
             });
-    followed.put(subscription, group);
-    return subscription.begin();
+    var _ =
+        subscription
+            .ended()
+            .whenComplete((_, _) -> {
+              followers.remove(follower);
+              follower.end();
+            });
+    return subscription;
+  }
+
+  /** It asks for a part that no file has, since that reads one row and sends nothing to others. */
+  private void unlessOnDisk(String group, String id, Runnable task) {
+    session
+        .get()
+        .inquire(
+            nextRef(),
+            KeptWire.request("download", group).put("id", id).put("part", Integer.MAX_VALUE),
+            answer -> {
+              if (answer != null && Wire.text(answer, "reason").startsWith(NOT_HELD)) {
+                task.run();
+              }
+              return false;
+            });
+  }
+
+  private Subscription subscribe(Supplier<ObjectNode> request, Predicate<JsonNode> wantsMore) {
+    Standing subscription = new Standing(nextRef(), session, request, wantsMore);
+    standing.add(subscription);
+    var _ = subscription.ended().whenComplete((_, _) -> standing.remove(subscription));
+    subscription.open();
+    return subscription;
   }
 
   /** Gives every kept message that the node holds, by the time of sending. */
@@ -145,20 +205,19 @@ public final class Keeping {
 
   /**
    * Says who has a message, at once and at each change, until all have it or the node no longer
-   * does.
+   * does. {@link Subscription#ended} tells which.
    */
   public Subscription watchReceipts(String group, String id, Consumer<Receipts> watcher) {
-    return new Standing(
-            () -> KeptWire.request("receipts", group).put("id", id).put("follow", true),
-            answer -> {
-              if (KeptWire.failure(answer).isPresent()) {
-                return false;
-              }
-              Receipts receipts = KeptWire.receipts(answer);
-              callbacks.accept(() -> watcher.accept(receipts));
-              return !receipts.waiting().isEmpty();
-            })
-        .begin();
+    return subscribe(
+        () -> KeptWire.request("receipts", group).put("id", id).put("follow", true),
+        answer -> {
+          if (KeptWire.failure(answer).isPresent()) {
+            return false;
+          }
+          Receipts receipts = KeptWire.receipts(answer);
+          callbacks.accept(() -> watcher.accept(receipts));
+          return !receipts.waiting().isEmpty();
+        });
   }
 
   /**
@@ -172,7 +231,7 @@ public final class Keeping {
       throws IOException {
     String upload = nextRef();
     try {
-      KeptFile file = new FileTransfers(this).upload(caption, keep, upload, name, in, bytesDone);
+      KeptFile file = files.upload(caption, keep, upload, name, in, bytesDone);
       return FileTransfers.await(
           sender.send(
               caption,
@@ -198,7 +257,7 @@ public final class Keeping {
   public KeptFile getFile(
       String group, String id, OutputStream out, Duration patience, LongConsumer bytesDone)
       throws IOException {
-    return new FileTransfers(this).download(group, id, out, patience, bytesDone);
+    return files.download(group, id, out, patience, bytesDone);
   }
 
   /** Makes a request that has one answer. */
@@ -223,85 +282,49 @@ public final class Keeping {
     return REF_PREFIX + lastRef.incrementAndGet();
   }
 
-  boolean listensTo(String group) {
-    return listeners.containsKey(group);
+  /** Adds to a request to join whether the client takes kept messages, and as which consumer. */
+  ObjectNode joining(String group, ObjectNode request) {
+    return consumers.get(group) instanceof KeptConsumer consumer
+        ? request.put("kept", true).put("consumer", consumer.name)
+        : request.put("kept", false);
   }
 
   /** Returns whether the client's listener is to do without this live kept message. */
   boolean takeLive(Event.Message delivery, JsonNode json) {
-    tell(delivery.group(), new KeptEvent.Live(delivery, KeptWire.message(json)), json);
-    return listensTo(delivery.group()) || followed.containsValue(delivery.group());
+    KeptMessage message = KeptWire.message(json);
+    List<Follower> following = followersOf(delivery.group());
+    KeptConsumer consumer = consumers.get(delivery.group());
+    if (consumer != null) {
+      consumer.tell(new KeptEvent.Live(delivery, message));
+    }
+    following.forEach(follower -> follower.onLive(message));
+    return consumer != null || !following.isEmpty();
   }
 
   /** Takes an event that answers no request. */
   void take(JsonNode json) {
-    KeptWire.event(json).ifPresent(event -> tell(Wire.text(json, "group"), event, json));
+    if (consumers.get(Wire.text(json, "group")) instanceof KeptConsumer consumer) {
+      KeptWire.event(json).ifPresent(consumer::tell);
+    }
   }
 
-  private void tell(String group, KeptEvent event, JsonNode json) {
-    if (!(listeners.get(group) instanceof Consumer<KeptEvent> listener)
-        || heard.contains(Wire.text(json, "id"))) {
-      return;
-    }
-    // An id that is not proved may be another member's way to silence the true message.
-    if (json.path("proved").asBoolean()
-        && heard.add(Wire.text(json, "id"))
-        && heard.size() > REMEMBERED) {
-      heard.removeFirst();
-    }
-    callbacks.accept(() -> listener.accept(event));
+  void onView(Event.View view) {
+    followersOf(view.group()).forEach(follower -> follower.onView(view));
+  }
+
+  private List<Follower> followersOf(String group) {
+    return followers.stream().filter(follower -> follower.group.equals(group)).toList();
   }
 
   /** The client has a new connection. */
   void resume() {
+    followers.forEach(Follower::onReconnected);
     standing.forEach(Standing::open);
   }
 
-  /** A request that is made again on each connection. */
-  private final class Standing implements Subscription {
-    private final String ref = nextRef();
-    private final Supplier<ObjectNode> request;
-    private final Predicate<JsonNode> wantsMore;
-    private @Nullable Session openAt;
-
-    Standing(Supplier<ObjectNode> request, Predicate<JsonNode> wantsMore) {
-      this.request = request;
-      this.wantsMore = wantsMore;
-    }
-
-    Standing begin() {
-      standing.add(this);
-      open();
-      return this;
-    }
-
-    synchronized void open() {
-      Session current = session.get();
-      if (!current.equals(openAt) && standing.contains(this)) {
-        openAt = current;
-        current.inquire(
-            ref,
-            request.get(),
-            answer -> {
-              if (answer != null && !wantsMore.test(answer)) {
-                forget();
-              }
-              return standing.contains(this);
-            });
-      }
-    }
-
-    private void forget() {
-      standing.remove(this);
-      followed.remove(this);
-    }
-
-    @Override
-    public synchronized void close() {
-      if (standing.contains(this) && openAt != null) {
-        openAt.cancel(Wire.text(request.get(), "group"), ref);
-      }
-      forget();
-    }
+  /** The client is closed. It disconnects once no kept message is half handled. */
+  void close(Runnable disconnect) {
+    handling.then(disconnect);
+    standing.forEach(Standing::close);
   }
 }

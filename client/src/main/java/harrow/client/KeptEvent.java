@@ -4,7 +4,7 @@ import java.util.List;
 
 /** What a client is told of a group's kept messages. A cursor is for {@link Keeping#follow}. */
 public sealed interface KeptEvent {
-  /** A message from the node's disk. */
+  /** A message from the node's disk. A follower also gets those that the disk cannot take. */
   record Arrived(KeptMessage message, String cursor) implements KeptEvent {}
 
   /** A message in its view, for {@link Keeping#listen} alone. */

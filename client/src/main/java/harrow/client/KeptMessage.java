@@ -26,4 +26,8 @@ public record KeptMessage(
     Duration expiresIn,
     Optional<String> key,
     Optional<KeptFile> file,
-    Payload payload) {}
+    Payload payload) {
+  KeptMessage expiringIn(Duration left) {
+    return new KeptMessage(group, id, from, proved, sent, received, late, left, key, file, payload);
+  }
+}

@@ -117,7 +117,7 @@ final class Session {
     if (membership == null) {
       membership = new Membership();
       memberships.put(group, membership);
-      connection.write(positions.join(group).put("kept", keeping.listensTo(group)));
+      connection.write(keeping.joining(group, positions.join(group)));
       watch(group);
     }
     return membership.leaving ? failure("still leaving " + group) : membership.joined.copy();
@@ -166,6 +166,13 @@ final class Session {
       }
     }
     handler.take(null);
+  }
+
+  /** Makes a request that has no answer, and that must reach the node even if the client closes. */
+  synchronized void say(ObjectNode request) {
+    if (!ended) {
+      connection.writeBeforeClose(request);
+    }
   }
 
   synchronized void cancel(String group, String ref) {
@@ -241,6 +248,7 @@ final class Session {
   }
 
   void close() {
+    connection.flush();
     connection.close();
   }
 
@@ -292,6 +300,7 @@ final class Session {
   private void onView(Event.View view) {
     Membership membership = remember(view);
     listener.accept(view);
+    keeping.onView(view);
     if (membership != null) {
       membership.joined.complete(view);
     }

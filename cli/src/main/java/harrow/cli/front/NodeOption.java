@@ -3,6 +3,7 @@ package harrow.cli.front;
 import harrow.client.Client;
 import harrow.client.Event;
 import harrow.client.NodeSocket;
+import harrow.client.Subscription;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
@@ -57,5 +58,12 @@ public final class NodeOption {
     } catch (ExecutionException e) {
       throw new IOException((e.getCause() == null ? e : e.getCause()).getMessage(), e);
     }
+  }
+
+  /** Waits for what a subscription is to bring, or until the node refuses to go on with it. */
+  public static <T> T await(CompletableFuture<T> result, Subscription source)
+      throws IOException, InterruptedException {
+    await(CompletableFuture.anyOf(result, source.ended()));
+    return await(result);
   }
 }

@@ -60,7 +60,17 @@ public final class ChatCommand implements Callable<Integer> {
             room.on(event);
             stay.on(event);
           })) {
-        client.keeping().listen(group, room::onKept);
+        client
+            .keeping()
+            .consume(
+                group,
+                "harrow chat",
+                (event, acknowledge) -> {
+                  room.onKept(event);
+                  if (!System.out.checkError()) {
+                    acknowledge.run();
+                  }
+                });
         ExitHook.install(client, List.of(group));
         NodeOption.await(client.join(group));
         for (Status.Disk disk : stores(client, stay)) {

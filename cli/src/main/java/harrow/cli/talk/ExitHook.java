@@ -6,10 +6,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
-/**
- * Has a command that a signal ends first leave its groups, and show what comes until it has. The
- * node gives no later client a kept message that it has written to this one's socket.
- */
+/** Has a command that a signal ends first leave its groups, and show what comes until it has. */
 final class ExitHook {
   /** A leave takes longer only while it waits for members that are out of touch. */
   private static final long PATIENCE_S = 2;
@@ -17,7 +14,20 @@ final class ExitHook {
   private ExitHook() {}
 
   static void install(Client client, List<String> groups) {
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> leave(client, groups), "termination"));
+    install(client, groups, () -> {}, () -> {});
+  }
+
+  /** The same, with tasks for before the leave and after it. */
+  static void install(Client client, List<String> groups, Runnable before, Runnable after) {
+    Runnable hook =
+        () -> {
+          try (client) {
+            before.run();
+            leave(client, groups);
+            after.run();
+          }
+        };
+    Runtime.getRuntime().addShutdownHook(new Thread(hook, "termination"));
   }
 
   /** Whether the event only answers the hook's own leave. */
@@ -26,12 +36,9 @@ final class ExitHook {
   }
 
   private static void leave(Client client, List<String> groups) {
-    try (client) {
-      CompletableFuture.allOf(
-              groups.stream().map(client::leave).toArray(CompletableFuture<?>[]::new))
-          .orTimeout(PATIENCE_S, TimeUnit.SECONDS)
-          .handle((_, _) -> true)
-          .join();
-    }
+    CompletableFuture.allOf(groups.stream().map(client::leave).toArray(CompletableFuture<?>[]::new))
+        .orTimeout(PATIENCE_S, TimeUnit.SECONDS)
+        .handle((_, _) -> true)
+        .join();
   }
 }

@@ -50,7 +50,7 @@ record FileSend(Path path, long bytes) {
       throws IOException, InterruptedException {
     CompletableFuture<Receipts> done = new CompletableFuture<>();
     try (ProgressBar bar = new ProgressBar();
-        var _ =
+        var watching =
             client
                 .keeping()
                 .watchReceipts(
@@ -64,7 +64,7 @@ record FileSend(Path path, long bytes) {
                             .ifPresentOrElse(
                                 least -> bar.show("sent; it goes on after Ctrl-C", least, bytes),
                                 () -> done.complete(receipts)))) {
-      NodeOption.await(done);
+      NodeOption.await(done, watching);
     }
     System.out.println(KeptWords.receipts(done.join()));
   }

@@ -6,8 +6,10 @@ import harrow.client.Client;
 import harrow.client.KeptEvent;
 import harrow.client.KeptFile;
 import harrow.client.KeptMessage;
+import harrow.crypto.DirectorySync;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -77,7 +79,11 @@ public final class GetCommand implements Callable<Integer> {
                     done -> bar.show("received", done, bytes));
       }
     }
+    try (FileChannel whole = FileChannel.open(partial, StandardOpenOption.WRITE)) {
+      whole.force(true);
+    }
     Files.move(partial, out, StandardCopyOption.ATOMIC_MOVE);
+    DirectorySync.force(out.toAbsolutePath().resolveSibling(""));
     System.out.println(
         "wrote " + out + ": " + KeptWords.size(file.bytes()) + ", SHA-256 " + file.sha256());
     return 0;

@@ -5,6 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import harrow.cli.front.Json;
 import java.io.ByteArrayOutputStream;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.nio.channels.FileChannel;
 
 /** Gathers what a burst of events prints, so that it takes one write to standard output. */
 final class Printer {
@@ -12,6 +18,8 @@ final class Printer {
   private static final int FULL_BYTES = 64 << 10;
 
   private final ByteArrayOutputStream held = new ByteArrayOutputStream();
+  private final FileChannel out = new FileOutputStream(FileDescriptor.out).getChannel();
+  private boolean failed;
 
   void line(String text) {
     line(text.getBytes(System.out.charset()));
@@ -34,8 +42,35 @@ final class Printer {
 
   synchronized void flush() {
     if (held.size() > 0) {
-      System.out.writeBytes(held.toByteArray());
+      write(ByteBuffer.wrap(held.toByteArray()));
       held.reset();
+    }
+  }
+
+  /** Whether all that was flushed has been written. */
+  synchronized boolean isSound() {
+    return !failed && !System.out.checkError();
+  }
+
+  /** Fails a write that waits for its reader, lest it succeed when nobody is left to note that. */
+  void abort() {
+    try {
+      out.close();
+    } catch (IOException _) {
+      // The process is ending.
+    }
+  }
+
+  private void write(ByteBuffer bytes) {
+    try {
+      while (bytes.hasRemaining()) {
+        out.write(bytes);
+      }
+    } catch (ClosedChannelException _) {
+      failed = true;
+    } catch (IOException _) {
+      // System.out meets the same failure, and remembers it for the exit code.
+      System.out.write(bytes.array(), bytes.position(), bytes.remaining());
     }
   }
 

@@ -33,7 +33,9 @@ public final class ReceiptsCommand implements Callable<Integer> {
   @Parameters(index = "1", paramLabel = "ID", description = "Its id, as harrow log shows it.")
   private String id = "";
 
-  @Option(names = "--watch", description = "Print each change, until all have it.")
+  @Option(
+      names = "--watch",
+      description = "Print each change, until all have it, or it expires or is replaced.")
   private boolean watch;
 
   @Option(names = "--json", description = "Print lines of JSON.")
@@ -49,7 +51,7 @@ public final class ReceiptsCommand implements Callable<Integer> {
       // A node can ask the others only while it is in the group.
       NodeOption.await(client.visit(group));
       CompletableFuture<Boolean> all = new CompletableFuture<>();
-      try (var _ =
+      try (var watching =
           client
               .keeping()
               .watchReceipts(
@@ -64,7 +66,8 @@ public final class ReceiptsCommand implements Callable<Integer> {
                       all.complete(true);
                     }
                   })) {
-        NodeOption.await(watch ? all : all.completeOnTimeout(false, ANSWERS_S, TimeUnit.SECONDS));
+        NodeOption.await(
+            watch ? all : all.completeOnTimeout(false, ANSWERS_S, TimeUnit.SECONDS), watching);
       }
       if (!watch) {
         print(Objects.requireNonNull(latest.get()));

@@ -15,6 +15,7 @@ import harrow.client.Repeats;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -31,7 +32,7 @@ import picocli.CommandLine.Parameters;
     description = {
       "A terminal shows each message on one line, with its sender; a pipe gets only the messages,"
           + " unchanged, each followed by a newline. Joins, leaves, splits and merges are told on standard error, and so is every gap in which messages may have been missed.",
-      "Kept messages that no program on this node has had come first, marked as late."
+      "Kept messages that no earlier sub at this node has printed come first, marked as late."
     },
     footerHeading = "%nExamples:%n",
     footer = {
@@ -65,12 +66,20 @@ public final class SubCommand implements Callable<Integer> {
           "Print every kept message after the place saved in FILE, in its author's order, and keep that place up to date.")
   private @Nullable Path resume;
 
+  @Option(
+      names = "--consumer",
+      paramLabel = "NAME",
+      description =
+          "Count kept messages as had only for subs with this name. Give each job its own.")
+  private String consumer = "harrow sub";
+
   @Mixin private final NodeOption node = new NodeOption();
 
   private final boolean terminal = Ink.writesToTerminal();
   private final Printer printer = new Printer();
   private final Repeats repeats = new Repeats();
   private final CompletableFuture<Void> done = new CompletableFuture<>();
+  private volatile boolean stopping;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -80,12 +89,16 @@ public final class SubCommand implements Callable<Integer> {
     if (resume != null && groups.size() > 1) {
       throw new IllegalArgumentException("--resume keeps the place in one group");
     }
-    try (Client aside = node.connect(_ -> {})) {
+    try (Client aside = node.connect(_ -> {});
+        Bookmark bookmark = resume == null ? null : new Bookmark(resume)) {
       Narrator narrator = Narrator.asking(aside);
       try (Client client = node.connect(event -> show(event, narrator))) {
-        client.afterEachBatch(this::endIfDone);
-        takeKept(client);
-        ExitHook.install(client, groups);
+        if (bookmark == null) {
+          consume(client);
+        } else {
+          follow(client, bookmark);
+        }
+        ExitHook.install(client, groups, () -> stopping = true, printer::abort);
         for (var joined : groups.stream().map(client::join).toList()) {
           NodeOption.await(joined);
         }
@@ -95,44 +108,58 @@ public final class SubCommand implements Callable<Integer> {
     return 0;
   }
 
-  private void takeKept(Client client) throws IOException {
-    if (resume == null) {
-      groups.forEach(group -> client.keeping().listen(group, this::showKept));
-      return;
-    }
-    Bookmark bookmark = new Bookmark(resume);
+  private void consume(Client client) {
+    client.afterEachBatch(this::endIfDone);
+    groups.forEach(group -> client.keeping().consume(group, consumer, this::showKept));
+  }
+
+  private void follow(Client client, Bookmark bookmark) {
+    client.afterEachBatch(() -> {
+      save(bookmark::sync);
+      endIfDone();
+    });
     var _ =
         client
             .keeping()
-            .follow(groups.getFirst(), bookmark.read(), event -> showAndMark(event, bookmark));
+            .follow(
+                groups.getFirst(),
+                bookmark.found(),
+                event ->
+                    showKept(
+                        event,
+                        () -> cursorOf(event).ifPresent(at -> save(() -> bookmark.write(at)))))
+            .ended()
+            .whenComplete((_, refusal) -> {
+              if (refusal != null) {
+                done.completeExceptionally(refusal);
+              }
+            });
   }
 
-  private void showAndMark(KeptEvent event, Bookmark bookmark) {
-    if (done.isDone()) {
-      return;
-    }
+  private static Optional<String> cursorOf(KeptEvent event) {
+    return switch (event) {
+      case KeptEvent.Arrived arrived -> Optional.of(arrived.cursor());
+      case KeptEvent.Expired gap -> Optional.of(gap.cursor());
+      case KeptEvent.UpToDate end -> Optional.of(end.cursor());
+      case KeptEvent.Failed _, KeptEvent.Live _ -> Optional.empty();
+    };
+  }
+
+  private interface Saving {
+    void run() throws IOException;
+  }
+
+  private void save(Saving saving) {
     try {
-      String cursor =
-          switch (event) {
-            case KeptEvent.Arrived arrived -> arrived.cursor();
-            case KeptEvent.Expired gap -> gap.cursor();
-            case KeptEvent.UpToDate end -> end.cursor();
-            case KeptEvent.Failed failed -> throw new IOException(failed.reason());
-            case KeptEvent.Live _ ->
-                throw new IllegalStateException("a follower hears nothing live");
-          };
-      showKept(event);
-      if (!System.out.checkError()) {
-        bookmark.write(cursor);
-      }
+      saving.run();
     } catch (IOException e) {
       done.completeExceptionally(e);
     }
-    endIfDone();
   }
 
-  private void showKept(KeptEvent event) {
-    if (done.isDone()) {
+  /** Runs the task once the event is written out. After a signal, the disk's can wait. */
+  private void showKept(KeptEvent event, Runnable shown) {
+    if (done.isDone() || (stopping && !(event instanceof KeptEvent.Live))) {
       return;
     }
     printer.flush();
@@ -148,9 +175,10 @@ public final class SubCommand implements Callable<Integer> {
       }
     }
     printer.flush();
-    if (resume == null) {
-      endIfDone();
+    if (printer.isSound()) {
+      shown.run();
     }
+    endIfDone();
   }
 
   private void show(Event event, Narrator narrator) {

@@ -197,10 +197,7 @@ class CommandsIT {
 
     Job fromJava =
         field.ana.run("'%s' -cp '%s' '%s/Hello.java' ops".formatted(java, libraries, examples));
-    Job fromPython =
-        field.cho.run(
-            "HARROW_SOCKET=$(harrow status --socket-path) python3 '%s/hello.py' ops"
-                .formatted(examples));
+    Job fromPython = field.cho.run("python3 '%s/hello.py' ops".formatted(examples));
 
     assertThat(fromJava.out()).contains("ana: hello from Java", "stable with 3 members");
     assertThat(fromPython.out()).endsWith("stable\n");

@@ -77,6 +77,42 @@ class KeptCommandsIT {
   }
 
   @Test
+  void eachSubGoesOnWhereTheLastEndedWhateverOthersHaveRead() throws Exception {
+    harrow(hq, "one\ntwo\nthree\n", "pub", "ops", "--keep", "24h", "--hold", "5");
+    try (Line other = convoy.start().connect().join()) {
+      other.await("kept");
+    }
+    String sub = "exec $0 sub ops --count 1 --socket=$1 >/dev/full";
+    assertThat(
+            machine.run("", "sh", "-c", sub, machine.launcher, convoy.socket.toString()).status())
+        .isOne();
+
+    for (String order : List.of("one", "two", "three")) {
+      assertThat(harrow(convoy, "", "sub", "ops", "--from", "--count", "1").output())
+          .contains("hq: " + order);
+    }
+    assertThat(harrow(convoy, "", "sub", "ops", "--from", "--count=1", "--consumer=log").output())
+        .contains("hq: one");
+  }
+
+  @Test
+  void aWatchOfReceiptsEndsWhenItsMessageIsReplaced() throws Exception {
+    String[] pub = {"pub", "ops", "--keep=1h", "--key=position", "--min-members=1", "--json", "x"};
+    String id = JSON.readTree(harrow(hq, "", pub).output()).path("id").asText();
+    Path said = directory.resolve("said");
+    Process watch =
+        machine.start(
+            said, machine.launcher, "receipts", "ops", id, "--watch", "--socket=" + hq.socket);
+    while (!Files.readString(said).contains("no receipt from convoy")) {
+      Thread.sleep(50);
+    }
+    harrow(hq, "", pub);
+
+    assertThat(watch.waitFor()).isOne();
+    assertThat(Files.readString(said)).contains("expired or been replaced");
+  }
+
+  @Test
   void aFileGoesByOneCommandAndALargerThanTheLimitIsRefused() throws Exception {
     byte[] bytes = new byte[1_000_000];
     new Random(1).nextBytes(bytes);

@@ -100,7 +100,11 @@ class KeptIT {
       assertThat(late.toString())
           .contains("\"from\":\"ana\",\"proved\":true,\"late\":true", text)
           .doesNotContain("\"seq\"");
-      away.say("{'op':'send','group':'ops','ref':'1','keep_s':60,'text':'seen'}").await("outcome");
+      String ack = "{'op':'ack','group':'ops','id':%s}";
+      away.say(ack.formatted(late.get("id")));
+      away.say("{'op':'send','group':'ops','ref':'1','keep_s':60,'text':'seen'}");
+      away.say(ack.formatted(away.await("outcome").get("id")));
+      away.say("{'op':'status'}").await("status");
       away.say("{'op':'log','group':'ops'}").await("log_end");
     }
     cy.kill();

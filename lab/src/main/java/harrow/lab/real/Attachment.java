@@ -89,6 +89,10 @@ final class Attachment implements Connection {
     write("{\"op\":\"status\",\"groups\":false}\n");
   }
 
+  void acknowledge(String group, String id) {
+    request("ack", group, ",\"id\":\"" + id + "\"");
+  }
+
   /** Tries to connect, and returns whether there is no need to try again. */
   synchronized boolean dial(Selector selector) throws IOException {
     if (!closed) {

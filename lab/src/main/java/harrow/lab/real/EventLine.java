@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import harrow.lab.direct.Application;
-import harrow.lab.direct.Connection;
 import harrow.lab.record.KeyAudit;
 import harrow.lab.record.Outcome;
 import harrow.lab.record.ViewNotice;
@@ -37,7 +36,7 @@ final class EventLine {
   private long nextSeq = 1;
   private boolean confirmed;
   private boolean proved;
-  private boolean kept;
+  private String id = "";
   private int peers;
   private byte[] payload = EMPTY;
   private List<String> members = List.of();
@@ -71,7 +70,7 @@ final class EventLine {
         case "cause" -> cause = json.getText();
         case "confirmed" -> confirmed = json.getValueAsBoolean();
         case "proved" -> proved = json.getValueAsBoolean();
-        case "id" -> kept = true;
+        case "id" -> id = json.getText();
         case "counters" -> counters = numbers(json);
         case "peers" -> peers = length(json);
         default -> {}
@@ -80,15 +79,19 @@ final class EventLine {
     }
   }
 
-  void tell(Application application, Connection connection, long nowUs) {
+  void tell(Application application, Attachment connection, long nowUs) {
     switch (event) {
       case "message" -> {
         application.message(nowUs, group, view, seq, from, payload);
-        if (kept) {
+        if (!id.isEmpty()) {
           application.kept(nowUs, group, from, proved, false, payload);
+          connection.acknowledge(group, id);
         }
       }
-      case "kept" -> application.kept(nowUs, group, from, proved, true, payload);
+      case "kept" -> {
+        application.kept(nowUs, group, from, proved, true, payload);
+        connection.acknowledge(group, id);
+      }
       case "outcome" -> {
         Outcome.Kind kind = Outcome.Kind.valueOf(result.toUpperCase(Locale.ROOT));
         application.outcome(

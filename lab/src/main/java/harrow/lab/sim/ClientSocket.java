@@ -17,6 +17,7 @@ import harrow.protocol.api.Payload;
 import harrow.protocol.api.Priority;
 import harrow.protocol.api.Result;
 import harrow.protocol.kept.LivePost;
+import harrow.protocol.kept.MessageId;
 import harrow.protocol.store.PostReader;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -104,12 +105,16 @@ final class ClientSocket implements Connection, Outlet {
           byte[] bytes = LivePost.of(m.payload()).post().body().payload().bytes();
           application.message(nowUs, m.group(), m.view(), m.seq(), m.from(), bytes);
           application.kept(nowUs, m.group(), m.from(), m.proved(), false, bytes);
+          String author = m.from().substring(0, m.from().lastIndexOf('/'));
+          acknowledge(m.group(), LivePost.of(m.payload()).id(author));
         }
         case Notice.FromStore(
                 String group,
-                KeptNotice(String _, KeptNotice.Told(PostReader.Message m))) ->
-            application.kept(
-                nowUs, group, m.id().author(), m.proved(), true, m.post().body().payload().bytes());
+                KeptNotice(String _, KeptNotice.Told(PostReader.Message m))) -> {
+          application.kept(
+              nowUs, group, m.id().author(), m.proved(), true, m.post().body().payload().bytes());
+          acknowledge(group, m.id());
+        }
         case Notice.Message(Event.Message m) ->
             application.message(nowUs, m.group(), m.view(), m.seq(), m.from(), m.payload().bytes());
         case Notice.Outcome(String group, String ref, Result result, String _) ->
@@ -142,6 +147,10 @@ final class ClientSocket implements Connection, Outlet {
             Notice.Resigned _ -> {}
       }
     }
+  }
+
+  private void acknowledge(String group, MessageId id) {
+    request(new Request.ForStore(new KeptRequest.Ack(group, "", null, id, null)));
   }
 
   private void request(Request request) {

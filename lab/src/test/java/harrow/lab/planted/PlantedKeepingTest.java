@@ -71,9 +71,9 @@ class PlantedKeepingTest {
         run(
             5,
             new Edit(
-                "protocol.store.Arrivals",
-                "read = in.number(); epochs",
-                "read = 0 * in.number(); epochs"));
+                "protocol.store.Unread",
+                "if (floor == null) {",
+                "floor = Cursor.START; if (floor == null) {"));
 
     assertThat(report.kept().repeated())
         .isPositive()

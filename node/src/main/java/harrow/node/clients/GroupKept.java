@@ -10,9 +10,9 @@ import harrow.protocol.kept.FeedHeader;
 import harrow.protocol.kept.LivePost;
 import harrow.protocol.kept.MessageId;
 import harrow.protocol.kept.Spans;
+import harrow.protocol.store.Had;
 import harrow.protocol.store.Kept;
 import harrow.protocol.store.RecentlyLive;
-import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,25 +25,19 @@ final class GroupKept {
   /** For all of a group's clients together. Beyond it, a request is rejected. */
   private static final int MAX_INQUIRIES = 4096;
 
-  /** Overflow forgets the oldest, which the exchange may then bring to a client a second time. */
-  private static final int MAX_MISSED = 16 << 10;
-
   /** Overflow forgets the feed that was heard of first. */
   private static final int MAX_LIVE_FEEDS = 4096;
 
   private record Asker(Session session, String ref) {}
 
   final KeptSends sends;
-  final QueuedLive queued;
   private final StoreDesk desk;
   private final String group;
-  private final Inbox inbox;
+  private final Acknowledgements acknowledgements;
+  private final Unstored unstored;
   private final Carrier carrier;
   private final Map<Asker, Inquiry<?>> inquiries = new LinkedHashMap<>();
   private final SequencedMap<Digest, Spans> delivered = new LinkedHashMap<>();
-
-  /** Marks of the live messages that clients were given, and the store was not. */
-  private final ArrayDeque<Digest> heardOnly = new ArrayDeque<>();
 
   private Belonging belonging = Belonging.UNKNOWN;
   private RecentlyLive.@Nullable Place reached;
@@ -55,8 +49,8 @@ final class GroupKept {
     this.desk = desk;
     this.group = group;
     sends = new KeptSends(desk, group, this);
-    inbox = new Inbox(desk, group);
-    queued = new QueuedLive(desk, group);
+    acknowledgements = new Acknowledgements(desk, group);
+    unstored = new Unstored(desk, group, this::tellFollowers);
     carrier = new Carrier(desk, group);
   }
 
@@ -100,18 +94,59 @@ final class GroupKept {
     }
   }
 
+  void acknowledge(Session session, KeptRequest.Ack ack) {
+    wasAsked = true;
+    Had had =
+        acknowledgements.of(ack.consumer() != null ? ack.consumer() : session.consumerIn(group));
+    if (ack.gap() != null) {
+      had.addGap(ack.gap());
+    }
+    if (ack.id() instanceof MessageId id) {
+      if (session.inboxes.get(group) instanceof Inbox inbox
+          && inbox.takeUnchecked(id) instanceof Digest mark) {
+        had.addMark(mark);
+      } else {
+        had.add(id);
+      }
+    }
+  }
+
+  private void tellFollowers(KeptNotice.News news) {
+    inquiries.values().stream()
+        .filter(Inquiry.Follow.class::isInstance)
+        .forEach(follower -> follower.tell(news));
+  }
+
+  private List<Inbox> inboxes(Predicate<Session> wanted) {
+    return desk.switchboard.hearersOfKept(group).stream()
+        .filter(wanted)
+        .map(this::inboxOf)
+        .toList();
+  }
+
+  private Inbox inboxOf(Session client) {
+    String consumer = client.consumerIn(group);
+    return client.inboxes.computeIfAbsent(
+        group, _ -> new Inbox(desk, group, client, consumer, acknowledgements.unsaved(consumer)));
+  }
+
   /** Returns the message as clients are to hear it, or throws {@link MalformedException}. */
   Event.Message onLive(Event.Message message, Predicate<Credential> isRevoked) {
     LivePost live = LivePost.of(message.payload());
     require(live.header().kind() != FeedHeader.Kind.FILE, "not a message");
     RecentlyLive.Place place = RecentlyLive.Place.of(message);
     reached = place;
-    boolean heard = desk.switchboard.hearersOfKept(group).stream().anyMatch(Session::hasRoom);
-    if (!(followBelonging().credentialOf(nameOf(message.from())) instanceof Credential author)) {
-      miss(live, heard);
+    MessageId id = live.id(nameOf(message.from()));
+    // A client without room is put out instead of being told.
+    List<Inbox> hearers = inboxes(Session::hasRoom);
+    if (!inquiries.isEmpty()) {
+      unstored.onLive(id);
+    }
+    if (!(followBelonging().credentialOf(id.author()) instanceof Credential author)) {
+      hearers.forEach(inbox -> inbox.onUncheckedLive(id, live.post()));
+      miss();
       return message;
     }
-    MessageId id = live.id(author.name());
     Digest feed = live.header().id(group, author);
     require(
         sends.isOwn(id, message.payload()) || live.post().isSignedBy(author, feed),
@@ -119,18 +154,10 @@ final class GroupKept {
     if (!desk.jobs.offer(
         group,
         512 + message.payload().bytes().length,
-        replica -> {
-          replica.kept().onLive(author, live, place, heard);
-          if (heard) {
-            // In the same transaction, since the disk may be quicker than the client's socket.
-            replica.kept().reader().mark(List.of(id), true);
-          }
-        })) {
-      miss(live, heard);
-    } else if (heard) {
-      inbox.onHeardLive(id);
-      queued.add(id);
+        replica -> replica.kept().onLive(author, live, place))) {
+      miss();
     }
+    hearers.forEach(inbox -> inbox.onLive(id));
     // Another member could send it again under its author's name, and only the first copy is news.
     boolean proved = isFirstCopy(feed, live.post().seq()) && !isRevoked.test(author);
     return new Event.Message(
@@ -154,20 +181,15 @@ final class GroupKept {
     return first;
   }
 
-  private void miss(LivePost live, boolean heard) {
+  private void miss() {
     missedLive = true;
-    if (heard) {
-      heardOnly.add(live.mark());
-    }
-    if (heardOnly.size() > MAX_MISSED) {
-      heardOnly.remove();
-    }
     desk.wake();
   }
 
   void onChanged() {
     inquiries.values().forEach(Inquiry::onChanged);
-    inbox.onChanged();
+    unstored.onChanged();
+    inboxes(_ -> true).forEach(Inbox::onChanged);
     if (desk.outputs.failureOf(group) instanceof String reason) {
       warnClients(reason);
     } else {
@@ -202,11 +224,11 @@ final class GroupKept {
         Math.min(
             sends.dueUs(nowUs),
             carrier.advance(nowUs, summary.soleHolder(), desk.tenure(group) != null));
-    if (!queued.isEmpty()) {
-      nextUs = Math.min(nextUs, nowUs + PageFeed.LOOK_US);
-    } else if (summary.hasUnread()) {
+    nextUs = Math.min(nextUs, acknowledgements.advance(nowUs));
+    for (Inbox inbox : inboxes(_ -> summary.hasUnread())) {
       nextUs = Math.min(nextUs, inbox.advance(nowUs));
     }
+    unstored.advance();
     inquiries.values().removeIf(Inquiry::isOver);
     for (Inquiry<?> inquiry : inquiries.values()) {
       nextUs = Math.min(nextUs, inquiry.advance(nowUs));
@@ -217,18 +239,13 @@ final class GroupKept {
   /** It must come before any piece of the exchange, which may bring those very messages. */
   void reportMissed() {
     if (missedLive && reached instanceof RecentlyLive.Place last) {
-      List<Digest> marks = List.copyOf(heardOnly);
-      if (desk.jobs.offer(
-          group, 48 * marks.size(), replica -> replica.kept().onMissed(last, marks))) {
-        missedLive = false;
-        heardOnly.clear();
-      }
+      missedLive = !desk.jobs.offer(group, 0, replica -> replica.kept().onMissed(last));
     }
   }
 
   boolean isIdle() {
     return !missedLive
-        && queued.isEmpty()
+        && acknowledgements.isIdle()
         && inquiries.isEmpty()
         && sends.isIdle()
         && carrier.isIdle();

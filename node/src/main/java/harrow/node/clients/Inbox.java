@@ -1,60 +1,84 @@
 package harrow.node.clients;
 
-import static harrow.protocol.station.Agenda.SECOND;
-
 import harrow.protocol.api.Event;
 import harrow.protocol.kept.Cursor;
+import harrow.protocol.kept.Digest;
 import harrow.protocol.kept.MessageId;
+import harrow.protocol.kept.Post;
+import harrow.protocol.store.Had;
 import harrow.protocol.store.PostReader;
 import harrow.protocol.store.Replica;
-import java.util.HashSet;
+import harrow.protocol.store.Unread;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
+import java.util.SequencedMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Gives a group's clients the kept messages that no client of this node has had (H6). */
+/**
+ * Gives one client the kept messages of a group that it was not given live, and that its consumer
+ * had not acknowledged when it came (H6). What it gives counts for no other client.
+ */
 final class Inbox extends PageFeed<PostReader.Page<Cursor>> {
-  /** A client that is still attached after this long has read on, or it would have been put out. */
-  private static final long TAKEN_US = 5 * SECOND;
+  /** Overflow forgets the oldest, whose acknowledgement is then taken for the true message's. */
+  private static final int MAX_UNCHECKED = 16 << 10;
+
+  private final Session session;
+  private final Unread unread;
+
+  /** The marks of the unacknowledged live copies whose signatures could not be checked. */
+  private final SequencedMap<MessageId, Digest> unchecked = new LinkedHashMap<>();
+
+  /** What the client has been told since the last read began. */
+  private Had told = new Had();
+
+  /** What it was told before that. The store's thread reads this, until a page has come back. */
+  private Had handed = new Had();
 
   private @Nullable Cursor cursor;
-
-  /** Those that were given the last page, until the disk has been told of it. */
-  private List<Session> told = List.of();
-
-  /**
-   * Those that clients were given live while a page was being read. The store bounds how many it is
-   * offered meanwhile.
-   */
-  private final Set<MessageId> heardMeanwhile = new HashSet<>();
-
-  private long toldUs;
   private Event.@Nullable View readIn;
 
-  Inbox(StoreDesk desk, String group) {
+  Inbox(StoreDesk desk, String group, Session session, String consumer, Had unsaved) {
     super(desk, group);
+    this.session = session;
+    unread = new Unread(consumer);
+    told.addAll(unsaved);
   }
 
-  void onHeardLive(MessageId id) {
-    if (isReading()) {
-      heardMeanwhile.add(id);
+  void onLive(MessageId id) {
+    told.add(id);
+  }
+
+  void onUncheckedLive(MessageId id, Post post) {
+    Digest mark = Had.markOf(id, post);
+    told.addMark(mark);
+    unchecked.put(id, mark);
+    if (unchecked.size() > MAX_UNCHECKED) {
+      unchecked.pollFirstEntry();
     }
+  }
+
+  /** Returns the mark of the copy that the client means by that id, if that was unchecked. */
+  @Nullable Digest takeUnchecked(MessageId id) {
+    return unchecked.remove(id);
   }
 
   /** During a change of view, a message of the old one may still be delivered live. */
   @Override
   List<Session> clients() {
-    return desk.openView(group) == null ? List.of() : desk.switchboard.hearersOfKept(group);
+    boolean wanted = session.hearsKept(group) && equals(session.inboxes.get(group));
+    return wanted && desk.openView(group) != null ? List.of(session) : List.of();
   }
 
   @Override
   Function<Replica, PostReader.Page<Cursor>> nextPage(long maxBytes) {
     Cursor after = cursor;
-    heardMeanwhile.clear();
+    Had more = handed;
+    more.addAll(told);
+    told = new Had();
     readIn = desk.openView(group);
-    return replica -> replica.kept().reader().unread(after, maxBytes);
+    return replica -> unread.next(replica.kept(), after, more, maxBytes);
   }
 
   @Override
@@ -64,46 +88,25 @@ final class Inbox extends PageFeed<PostReader.Page<Cursor>> {
 
   @Override
   boolean onPage(PostReader.Page<Cursor> page) {
-    told = Objects.equals(readIn, desk.openView(group)) ? clients() : List.of();
-    if (told.isEmpty()) {
+    handed = new Had();
+    if (!Objects.equals(readIn, desk.openView(group)) || clients().isEmpty()) {
       return true;
     }
     for (PostReader.Entry entry : page.entries()) {
-      if (entry instanceof PostReader.Message message && heardMeanwhile.contains(message.id())) {
-        continue;
+      if (entry instanceof PostReader.Message message) {
+        if (told.contains(message)) {
+          continue;
+        }
+        told.add(message.id());
       }
-      Notice notice = new Notice.FromStore(group, new KeptNotice(null, new KeptNotice.Told(entry)));
-      told.forEach(client -> client.tell(notice));
+      session.tell(new Notice.FromStore(group, new KeptNotice(null, new KeptNotice.Told(entry))));
     }
     cursor = page.next();
-    toldUs = desk.nowUs();
     return !page.last();
   }
 
   @Override
   void onFailure(String reason) {
     // GroupKept tells all clients alike.
-  }
-
-  /**
-   * A page counts as read only once it has left the node, so a crash repeats it rather than lose
-   * it.
-   */
-  @Override
-  long advance(long nowUs) {
-    if (!told.isEmpty() && cursor instanceof Cursor upTo) {
-      List<Session> connected = told.stream().filter(Session::isConnected).toList();
-      if (connected.isEmpty()) {
-        cursor = null;
-        onChanged();
-      } else if (nowUs - toldUs >= TAKEN_US
-          || connected.stream().anyMatch(client -> client.backlogBytes() == 0)) {
-        desk.jobs.tell(group, replica -> replica.kept().reader().markRead(upTo));
-      } else {
-        return nowUs + Math.min(LOOK_US, nowUs - toldUs + 1);
-      }
-      told = List.of();
-    }
-    return super.advance(nowUs);
   }
 }

@@ -22,6 +22,9 @@ public record KeptNotice(@Nullable String ref, News news) implements StoreNotice
   /** All that the node holds has been told. A listing has no cursor. */
   public record End(@Nullable Cursor cursor) implements News {}
 
+  /** A follower will not be told of this live message, nor of others in its feed. */
+  public record LiveOnly(MessageId id) implements News {}
+
   public record Tallied(MessageId id, Receipts.Tally tally) implements News {}
 
   public record Uploaded(long bytes) implements News {}
@@ -39,7 +42,7 @@ public record KeptNotice(@Nullable String ref, News news) implements StoreNotice
           case Tallied(MessageId _, Receipts.Tally tally) ->
               16L * (tally.stored().size() + tally.waiting().size());
           case Downloaded downloaded -> downloaded.slice.bytes().length;
-          case Saved _, End _, Uploaded _, Failed _ -> 0;
+          case Saved _, End _, LiveOnly _, Uploaded _, Failed _ -> 0;
         };
   }
 }

@@ -46,6 +46,19 @@ public sealed interface KeptRequest extends StoreRequest {
 
   record Receipts(String group, String ref, MessageId id, boolean follow) implements KeptRequest {}
 
+  /**
+   * A consumer's word that it has had a message, or the gap with that cursor.
+   *
+   * @param consumer null for the one that the client has joined as
+   */
+  record Ack(
+      String group,
+      String ref,
+      @Nullable String consumer,
+      @Nullable MessageId id,
+      @Nullable Cursor gap)
+      implements KeptRequest {}
+
   /** Ends the answers to an earlier request with that ref. */
   record Cancel(String group, String ref) implements KeptRequest {}
 }

@@ -13,12 +13,14 @@ public sealed interface Request {
    * A client that has heard the group before says how far, and is told of any gap since. One that
    * is only passing does not make the device belong to the group.
    *
-   * @param kept whether it takes the kept messages that no client of this node has had
+   * @param kept whether it takes the kept messages that its consumer has not had
+   * @param consumer the name under which it acknowledges those, which may be empty
    */
-  record Join(String group, Optional<Position> after, boolean passing, boolean kept)
+  record Join(
+      String group, Optional<Position> after, boolean passing, boolean kept, String consumer)
       implements Request {
     public Join(String group, Optional<Position> after, boolean passing) {
-      this(group, after, passing, !passing);
+      this(group, after, passing, !passing, "");
     }
 
     public Join(String group) {

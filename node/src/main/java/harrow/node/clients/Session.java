@@ -1,6 +1,8 @@
 package harrow.node.clients;
 
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 
 /** One client, from {@link Switchboard#connect} to {@link Switchboard#disconnect}. */
@@ -9,6 +11,11 @@ public final class Session {
   final Pace pace = new Pace();
   final Positions positions = new Positions();
   final PageMeter pages = new PageMeter();
+
+  /** Its way through each group's kept messages. */
+  final Map<String, Inbox> inboxes = new HashMap<>();
+
+  private final Map<String, String> consumers = new HashMap<>();
   private final Outlet outlet;
   private final Set<String> wantsKept = new HashSet<>();
   private final Set<String> hearsKept = new HashSet<>();
@@ -62,11 +69,26 @@ public final class Session {
     return connected;
   }
 
-  /**
-   * Says whether its next membership of the group takes the kept messages that no client has had.
-   */
+  /** Says whether its next membership of the group takes the kept messages from the disk. */
   void wantKept(String group, boolean wanted) {
     var _ = wanted ? wantsKept.add(group) : wantsKept.remove(group);
+  }
+
+  /**
+   * Each join of a named consumer begins with all that it has not acknowledged. A client without a
+   * name may acknowledge nothing, so it goes on from where it left.
+   */
+  void consumeAs(String group, String consumer) {
+    if (!consumer.isEmpty() || !consumerIn(group).isEmpty()) {
+      consumers.put(group, consumer);
+      inboxes.remove(group);
+    } else if (inboxes.get(group) instanceof Inbox inbox) {
+      inbox.onChanged();
+    }
+  }
+
+  String consumerIn(String group) {
+    return consumers.getOrDefault(group, "");
   }
 
   boolean hearsKept(String group) {

@@ -190,7 +190,6 @@ final class StoreDesk implements Bulk.Listener {
     this.nowUs = nowUs;
     if (!groups.isEmpty() || outputs.hasRecords()) {
       followRevocations();
-      groups.values().forEach(at -> at.kept.queued.review());
     }
     boolean wasOverdue = isDiskOverdue();
     store.poll(outputs);

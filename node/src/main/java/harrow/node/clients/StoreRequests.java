@@ -41,6 +41,11 @@ final class StoreRequests {
       case KeptRequest.Receipts receipts -> inquire(new Inquiry.Tallies(desk, session, receipts));
       case KeptRequest.Download download -> inquire(new Inquiry.Download(desk, session, download));
       case KeptRequest.Cancel cancel -> desk.engage(group).kept.cancel(session, cancel.ref());
+      case KeptRequest.Ack ack -> {
+        if (desk.find(group) != null || desk.outputs.hasRecordsOf(group)) {
+          desk.engage(group).kept.acknowledge(session, ack);
+        }
+      }
       case StoreRequest.Watch _ -> {
         if (desk.switchboard.holds(session, group)) {
           desk.engage(group).watch(session);

@@ -1,7 +1,9 @@
 package harrow.node.socket;
 
+import harrow.node.clients.KeptRequest;
 import harrow.node.clients.Notice;
 import harrow.node.clients.Outlet;
+import harrow.node.clients.Request;
 import harrow.node.clients.Session;
 import harrow.node.clients.Switchboard;
 import harrow.protocol.api.Result;
@@ -11,6 +13,7 @@ import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 
 /** One client's stream. */
 final class Connection implements Outlet, Lines.Sink {
@@ -54,6 +57,7 @@ final class Connection implements Outlet, Lines.Sink {
   private int refusals;
   private boolean inputEnded;
   private boolean broken;
+  private boolean takesOnlyAcks;
   private boolean blocked;
   private long nowUs;
   private long servedBytes;
@@ -218,13 +222,17 @@ final class Connection implements Outlet, Lines.Sink {
 
   /** Answers all that waits in the socket, whatever the client's respite or its turn. */
   private void answerWaiting() {
+    serveWaiting(() -> hasRoom() && !session.awaitsDisk());
+  }
+
+  private void serveWaiting(BooleanSupplier wanted) {
     long untilBytes = servedBytes + LARGEST_SOCKET_BYTES;
     try {
       long beforeBytes;
       do {
         beforeBytes = servedBytes;
         inputEnded = inputEnded || (!lines.isWaiting() && !lines.read(stream));
-        lines.serve(() -> hasRoom() && !session.awaitsDisk());
+        lines.serve(wanted);
       } while (servedBytes > beforeBytes && servedBytes < untilBytes);
     } catch (IOException _) {
       broken = true;
@@ -297,10 +305,19 @@ final class Connection implements Outlet, Lines.Sink {
   }
 
   void close(long nowUs) throws IOException {
+    if (broken) {
+      takeLastAcks();
+    }
     switchboard.disconnect(nowUs, session);
     outbox.discard();
     lines.discard();
     channel.close();
+  }
+
+  /** A client may acknowledge and close, and a write to it fail, before that has been read. */
+  private void takeLastAcks() {
+    takesOnlyAcks = true;
+    serveWaiting(() -> true);
   }
 
   @Override
@@ -313,7 +330,10 @@ final class Connection implements Outlet, Lines.Sink {
   public void line(byte[] line, int offset, int length) {
     servedBytes += length;
     try {
-      switchboard.handle(nowUs, session, RequestParser.parse(line, offset, length));
+      Request request = RequestParser.parse(line, offset, length);
+      if (!takesOnlyAcks || request instanceof Request.ForStore(KeptRequest.Ack _)) {
+        switchboard.handle(nowUs, session, request);
+      }
     } catch (BadRequest bad) {
       tell(bad.answer());
     }

@@ -16,6 +16,7 @@ import java.util.HexFormat;
  */
 record KeptParser(RequestParser line) {
   private static final int MAX_UPLOAD_NAME_BYTES = 256;
+  private static final int MAX_CONSUMER_BYTES = 256;
 
   KeptRequest keep(Request.Send send) {
     String key = line.field("key") == null ? "" : line.label("key", Body.MAX_KEY_BYTES);
@@ -56,6 +57,22 @@ record KeptParser(RequestParser line) {
 
   KeptRequest receipts() {
     return new KeptRequest.Receipts(line.group(), ref(), id(), line.flag("follow"));
+  }
+
+  KeptRequest ack() {
+    boolean hasId = line.field("id") != null;
+    require(hasId || line.field("cursor") != null, "an ack has an 'id', or a gap's 'cursor'");
+    return new KeptRequest.Ack(
+        line.group(),
+        ref(),
+        line.field("consumer") == null ? null : consumer(),
+        hasId ? id() : null,
+        hasId ? null : Cursor.parse(line.string("cursor")));
+  }
+
+  /** It is empty if the line names none. */
+  String consumer() {
+    return line.field("consumer") == null ? "" : line.label("consumer", MAX_CONSUMER_BYTES);
   }
 
   KeptRequest cancel() {

@@ -31,6 +31,7 @@ final class KeptWriter {
       case KeptNotice.Told(PostReader.Message _) -> notice.ref() == null ? "kept" : "logged";
       case KeptNotice.Told(PostReader.Gap _) -> "gap";
       case KeptNotice.End _ -> "log_end";
+      case KeptNotice.LiveOnly _ -> "live_only";
       case KeptNotice.Tallied _ -> "receipts";
       case KeptNotice.Uploaded _ -> "uploaded";
       case KeptNotice.Downloaded _ -> "downloaded";
@@ -54,6 +55,7 @@ final class KeptWriter {
         cursor(json, gap.cursor());
       }
       case KeptNotice.End end -> cursor(json, end.cursor());
+      case KeptNotice.LiveOnly(MessageId id) -> json.writeStringField("id", id.text());
       case KeptNotice.Tallied(MessageId id, Receipts.Tally tally) -> tally(json, id, tally);
       case KeptNotice.Uploaded(long bytes) -> json.writeNumberField("bytes", bytes);
       case KeptNotice.Downloaded(PostReader.Slice slice) -> slice(json, slice);

@@ -67,6 +67,8 @@ public final class RequestParser {
           "groups",
           "keep_s",
           "kept",
+          "consumer",
+          "cursor",
           "id",
           "after",
           "follow",
@@ -147,13 +149,15 @@ public final class RequestParser {
       case "log" -> new Request.ForStore(new KeptParser(this).log());
       case "follow" -> new Request.ForStore(new KeptParser(this).follow());
       case "receipts" -> new Request.ForStore(new KeptParser(this).receipts());
+      case "ack" -> new Request.ForStore(new KeptParser(this).ack());
       case "cancel" -> new Request.ForStore(new KeptParser(this).cancel());
       case "join" ->
           new Request.Join(
               group(),
               after(),
               flag("passing"),
-              fields.containsKey("kept") ? flag("kept") : !flag("passing"));
+              fields.containsKey("kept") ? flag("kept") : !flag("passing"),
+              new KeptParser(this).consumer());
       case "resign" -> new Request.Resign(group(), fields.containsKey("ref") ? ref() : null);
       case "leave" -> new Request.Leave(group());
       case "put" -> new Request.ForStore(new StoreParser(this).put());
@@ -166,7 +170,7 @@ public final class RequestParser {
       case "probe" -> new Request.Probe(Addresses.parse(string("address")));
       default ->
           throw new IllegalArgumentException(
-              "'op' must be join, leave, send, put, watch, claim, release, log, follow, receipts, upload, download, cancel, resign, status, reload, revoke or probe");
+              "'op' must be join, leave, send, put, watch, claim, release, log, follow, ack, receipts, upload, download, cancel, resign, status, reload, revoke or probe");
     };
   }
 

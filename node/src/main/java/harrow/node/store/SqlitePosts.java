@@ -79,16 +79,6 @@ final class SqlitePosts implements PostStorage {
   }
 
   @Override
-  public void mark(long feed, long seq, boolean unread) {
-    database.update(
-        "UPDATE posts INDEXED BY posts_by_feed SET unread = ? " + ONE,
-        unread ? 1 : 0,
-        feed,
-        seq,
-        group);
-  }
-
-  @Override
   public void inFeed(long feed, long fromSeq, long toSeq, Predicate<Row> take) {
     scan(
         "posts_by_feed WHERE feed = ? AND seq >= ? AND seq < ? AND grp = ? ORDER BY seq",

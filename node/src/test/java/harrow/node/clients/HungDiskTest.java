@@ -14,10 +14,14 @@ import harrow.node.store.MachineTime;
 import harrow.node.store.SqliteStorage;
 import harrow.protocol.api.Payload;
 import harrow.protocol.api.Priority;
+import harrow.protocol.kept.LivePost;
+import harrow.protocol.kept.MessageId;
 import harrow.protocol.store.Draft;
+import harrow.protocol.store.Had;
 import harrow.protocol.store.Limits;
 import harrow.protocol.store.PostReader;
 import harrow.protocol.store.Replicas;
+import harrow.protocol.store.Unread;
 import harrow.protocol.store.Will;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -130,7 +134,7 @@ class HungDiskTest {
   }
 
   @Test
-  void aLiveMessageIsUnreadOnTheDiskUntilItHasLeftTheNode() {
+  void aLiveMessageIsUnreadOnTheDiskUntilItIsAcknowledged() {
     hangs = false;
     ana.backlogBytes = 1;
     ask(
@@ -140,8 +144,12 @@ class HungDiskTest {
     assertThat(ana.all(Notice.Message.class)).hasSize(1);
     assertThat(unreadOnDisk()).as("what a restart would tell").hasSize(1);
 
+    MessageId id = LivePost.of(ana.await(Notice.Message.class).message().payload()).id("ana");
     ana.heard.clear();
     ana.backlogBytes = 0;
+    pair.runFor(SECOND);
+    assertThat(unreadOnDisk()).hasSize(1);
+    ask(new KeptRequest.Ack(GROUP, "", null, id, null));
     pair.runFor(SECOND);
     assertThat(unreadOnDisk()).isEmpty();
     assertThat(ana.heard).as("repeats").isEmpty();
@@ -170,7 +178,9 @@ class HungDiskTest {
   }
 
   private List<PostReader.Entry> unreadOnDisk() {
-    return replicas.of(GROUP).kept().reader().unread(null, Long.MAX_VALUE).entries();
+    return new Unread("")
+        .next(replicas.of(GROUP).kept(), null, new Had(), Long.MAX_VALUE)
+        .entries();
   }
 
   @Test

@@ -12,10 +12,12 @@ import harrow.protocol.kept.Body;
 import harrow.protocol.kept.Cursor;
 import harrow.protocol.kept.LivePost;
 import harrow.protocol.kept.MessageId;
+import harrow.protocol.store.Had;
 import harrow.protocol.store.PostReader;
 import harrow.protocol.store.Receipts;
 import harrow.protocol.store.RecentlyLive;
 import harrow.protocol.store.Replica;
+import harrow.protocol.store.Unread;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -111,12 +113,14 @@ abstract class KeptCamp {
     return texts;
   }
 
+  /** A client there acknowledges it. */
   static void deliver(Node from, LivePost live, Node to) {
     to.tell(replica -> deliver(from, live, replica));
+    acknowledge(to, live.id(from.identity.name()));
   }
 
   static void deliver(Node from, LivePost live, Replica to) {
-    to.kept().onLive(from.identity.credential(), live, new RecentlyLive.Place(0, 0), true);
+    to.kept().onLive(from.identity.credential(), live, new RecentlyLive.Place(0, 0));
   }
 
   static Receipts.Tally tally(Node node, MessageId id) {
@@ -133,7 +137,14 @@ abstract class KeptCamp {
   }
 
   static List<String> unread(Node node) {
-    return words(node.with(replica -> replica.kept().reader().unread(null, Long.MAX_VALUE)));
+    return words(
+        node.with(replica -> new Unread("").next(replica.kept(), null, new Had(), Long.MAX_VALUE)));
+  }
+
+  static void acknowledge(Node node, MessageId id) {
+    Had had = new Had();
+    had.add(id);
+    node.tell(replica -> Unread.acknowledge(replica.kept(), "", had));
   }
 
   static List<String> held(Node node) {

@@ -74,11 +74,11 @@ class KeptDiskTest extends KeptCamp {
 
   @Test
   void aCursorAndWhatWasReadOutlastARestart() {
-    send(ana, "one");
+    MessageId one = send(ana, "one").id("ana");
     camp.link(ana, bo);
     camp.settle();
     Cursor cursor = after(bo, null).next();
-    bo.tell(replica -> replica.kept().reader().markRead(cursor));
+    acknowledge(bo, one);
     bo.kill();
     send(ana, "two");
     restart(bo);

@@ -102,9 +102,7 @@ class KeptExchangeTest extends KeptCamp {
   void theExchangeDoesNotOvertakeALiveMessage() {
     LivePost order = send(ana, "advance");
     bo.tell(replica ->
-        replica
-            .kept()
-            .onLive(ana.identity.credential(), order, new RecentlyLive.Place(7, 1), true));
+        replica.kept().onLive(ana.identity.credential(), order, new RecentlyLive.Place(7, 1)));
     camp.link(bo, cy);
     camp.settle();
     assertThat(held(cy)).isEmpty();

@@ -1,5 +1,7 @@
 package harrow.protocol.kept;
 
+import harrow.protocol.wire.Reader;
+import harrow.protocol.wire.Writer;
 import java.util.HexFormat;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -11,13 +13,17 @@ import java.util.regex.Pattern;
  *     it
  */
 public record Cursor(long epoch, long arrival) {
-  private static final Pattern FORM = Pattern.compile("([0-9a-f]{16})-([0-9]{1,18})");
+  /** It is before every message, on any disk. */
+  public static final Cursor START = new Cursor(0, 0);
+
+  /** What follows a plus sign is the Java library's. */
+  private static final Pattern FORM = Pattern.compile("([0-9a-f]{16})-([0-9]{1,18})(?:\\+.*)?");
 
   /** Undoes {@link #text}, or throws {@link IllegalArgumentException}. */
   public static Cursor parse(String text) {
     Matcher parts = FORM.matcher(text);
     if (!parts.matches()) {
-      throw new IllegalArgumentException("'after' is not a cursor");
+      throw new IllegalArgumentException("that is not a cursor");
     }
     return new Cursor(
         HexFormat.fromHexDigitsToLong(parts.group(1)), Long.parseLong(parts.group(2)));
@@ -25,5 +31,13 @@ public record Cursor(long epoch, long arrival) {
 
   public String text() {
     return HexFormat.of().toHexDigits(epoch) + "-" + arrival;
+  }
+
+  public void write(Writer out) {
+    out.id(epoch).number(arrival);
+  }
+
+  public static Cursor read(Reader in) {
+    return new Cursor(in.id(), in.number());
   }
 }

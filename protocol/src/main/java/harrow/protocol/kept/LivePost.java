@@ -37,11 +37,6 @@ public record LivePost(FeedHeader header, Post post, byte[] recipients) {
     return new Payload(out.toBytes(), false, true);
   }
 
-  /** Recognises this very message later, even if its author cannot be checked now. */
-  public Digest mark() {
-    return Digest.of(post.hash(new Digest(header.nonce(), header.baseUs())));
-  }
-
   public MessageId id(String author) {
     return new MessageId(author, header.nonce(), post.seq());
   }

@@ -8,7 +8,7 @@ import java.util.List;
 
 /** Numbers a group's kept messages in the order in which clients are told of them (H6). */
 final class Arrivals {
-  /** A cursor from before so many runs begins again at the start. */
+  /** Earlier runs have a note each, so that the one which every commit writes stays small. */
   private static final int MAX_EPOCHS = 64;
 
   private final GroupStorage shelf;
@@ -31,31 +31,36 @@ final class Arrivals {
       last = in.number();
       lastUnread = in.number();
       read = in.number();
-      epochs.addAll(in.list(MAX_EPOCHS, each -> new Cursor(each.id(), each.number())));
+      epochs.addAll(in.list(MAX_EPOCHS, Cursor::read));
     } else {
       last = shelf.posts().lastArrival();
       lastUnread = last;
+      if (last > 0) {
+        // The note was damaged. Without an epoch, no cursor would lead past the first page.
+        beginEpoch();
+      }
+    }
+  }
+
+  private void beginEpoch() {
+    hasEpoch = true;
+    changed = true;
+    epochs.add(new Cursor(shelf.posts().random(), last));
+    if (epochs.size() > MAX_EPOCHS) {
+      long oldest = epochs.removeFirst().epoch();
+      long end = epochs.getFirst().arrival();
+      shelf.putNote(NoteKinds.EPOCH, oldest, new Writer(8).number(end).toBytes());
     }
   }
 
   long next(boolean unread) {
     if (!hasEpoch) {
-      hasEpoch = true;
-      epochs.add(new Cursor(shelf.posts().random(), last));
-      if (epochs.size() > MAX_EPOCHS) {
-        epochs.removeFirst();
-      }
+      beginEpoch();
     }
     changed = true;
     last++;
     lastUnread = unread ? last : lastUnread;
     return last;
-  }
-
-  /** Some that have their numbers have turned out to be unread. */
-  void onUnread() {
-    lastUnread = last;
-    changed = true;
   }
 
   long last() {
@@ -66,14 +71,9 @@ final class Arrivals {
     return lastUnread;
   }
 
-  /** Some client has been given every message up to this one. */
+  /** A version without consumers had given its clients every message up to this one. */
   long read() {
     return read;
-  }
-
-  void markRead(Cursor upTo) {
-    read = Math.max(read, resolve(upTo));
-    changed = true;
   }
 
   Cursor cursorAt(long arrival) {
@@ -89,7 +89,9 @@ final class Arrivals {
       }
       end = epoch.arrival();
     }
-    return 0;
+    return shelf.note(NoteKinds.EPOCH, cursor.epoch()) instanceof byte[] note
+        ? Math.min(Math.min(cursor.arrival(), end), new Reader(note).number())
+        : 0;
   }
 
   /** Returns whether anything had changed. */
@@ -99,7 +101,7 @@ final class Arrivals {
     }
     changed = false;
     Writer out = new Writer(64).number(last).number(lastUnread).number(read);
-    out.list(epochs, (epoch, to) -> to.id(epoch.epoch()).number(epoch.arrival()));
+    out.list(epochs, Cursor::write);
     shelf.putNote(NoteKinds.ARRIVALS, 0, out.toBytes());
     return true;
   }

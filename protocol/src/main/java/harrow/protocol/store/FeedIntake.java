@@ -141,9 +141,7 @@ final class FeedIntake {
       // Each must last as long as those that it proves.
       longestUs = Math.max(longestUs, each.leftUs);
       if (!feed.had.contains(each.post.seq())) {
-        boolean wasHeard = kept.wasHeard(feed.header, each.post);
-        effect =
-            posts.merge(feed, each.post, longestUs, !wasHeard, !wasHeard) ? Effect.GAIN : refuse();
+        effect = posts.merge(feed, each.post, longestUs, true, true) ? Effect.GAIN : refuse();
       }
     }
     endRun();

@@ -7,25 +7,18 @@ import static harrow.protocol.station.Agenda.SECOND;
 import harrow.crypto.Credential;
 import harrow.protocol.api.Belonging;
 import harrow.protocol.kept.Digest;
-import harrow.protocol.kept.FeedHeader;
 import harrow.protocol.kept.LivePost;
 import harrow.protocol.kept.MessageId;
 import harrow.protocol.kept.Post;
 import harrow.protocol.kept.Recipients;
 import harrow.protocol.wire.MalformedException;
-import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The kept messages of one {@link Replica}. Any call may throw {@link StorageFailure}. */
 public final class Kept {
-  /** Overflow forgets the oldest, which a client may then be given a second time. */
-  private static final int MAX_HEARD = 16 << 10;
-
   /** By then the neighbours have stored a live message that this node could not. */
   private static final long REFETCH_US = SECOND;
 
@@ -38,7 +31,7 @@ public final class Kept {
   /**
    * What the node's own thread needs to know without asking.
    *
-   * @param hasUnread whether there is something that no client has been given
+   * @param hasUnread whether some consumer may be owed something
    * @param soleHolder whether some message of this node's own may be on no other disk
    */
   public record Summary(long messages, long bytes, boolean hasUnread, boolean soleHolder) {
@@ -54,10 +47,6 @@ public final class Kept {
   private final Records records;
   private final Exchange exchange;
 
-  /** Messages that clients were given live, and that must reach the disk by the exchange. */
-  private final SequencedSet<Digest> heard = new LinkedHashSet<>();
-
-  private final List<LivePost> uncommitted = new ArrayList<>();
   private Belonging belonging = Belonging.UNKNOWN;
   private @Nullable Loaded loaded;
   private Set<String> bypasses = Set.of();
@@ -65,6 +54,9 @@ public final class Kept {
   private long refetchUs = NEVER;
   private long unsettledUntilUs;
   private boolean changed;
+
+  /** Whether the open transaction has taken a live message. */
+  private boolean hasUncommitted;
 
   /** Whether one of this node's own messages has come back live in the open transaction. */
   private boolean ownCameBack;
@@ -139,15 +131,9 @@ public final class Kept {
     }
   }
 
-  /**
-   * Takes a message that was delivered in its view, and whose signature the caller has checked.
-   *
-   * @param wasHeard whether a client was given it
-   */
-  public void onLive(Credential author, LivePost live, RecentlyLive.Place place, boolean wasHeard) {
-    if (wasHeard) {
-      uncommitted.add(live);
-    }
+  /** Takes a message that was delivered in its view, and whose signature the caller has checked. */
+  public void onLive(Credential author, LivePost live, RecentlyLive.Place place) {
+    hasUncommitted = true;
     Post post = live.post();
     Feed feed = feedOf(author, live);
     if (feed != null) {
@@ -155,13 +141,10 @@ public final class Kept {
     }
     if (feed != null && feed.had.contains(post.seq())) {
       ownCameBack |= feed.inFlight.remove(post.seq());
-      if (wasHeard) {
-        posts().rows.mark(feed.key(), post.seq(), false);
-      }
       posts().order.stir(feed);
     } else if (feed == null
-        || (posts().mayHold(feed) && !posts().merge(feed, post, NEVER, false, !wasHeard))) {
-      onMissed(place, wasHeard ? List.of(live.mark()) : List.of());
+        || (posts().mayHold(feed) && !posts().merge(feed, post, NEVER, false, true))) {
+      onMissed(place);
     }
   }
 
@@ -190,21 +173,10 @@ public final class Kept {
     }
   }
 
-  /**
-   * Some live messages were not stored. Clients were given those with these {@linkplain
-   * LivePost#mark marks}.
-   */
-  public void onMissed(RecentlyLive.Place last, List<Digest> marks) {
+  /** Some live messages were not stored. */
+  public void onMissed(RecentlyLive.Place last) {
     live.reach(last);
-    heard.addAll(marks);
-    while (heard.size() > MAX_HEARD) {
-      heard.removeFirst();
-    }
     refetchUs = Math.min(refetchUs, records.nowUs() + REFETCH_US);
-  }
-
-  boolean wasHeard(FeedHeader header, Post post) {
-    return !heard.isEmpty() && heard.contains(new LivePost(header, post, new byte[0]).mark());
   }
 
   void onRefused() {
@@ -287,7 +259,7 @@ public final class Kept {
   }
 
   void onCommit() {
-    uncommitted.clear();
+    hasUncommitted = false;
     if (changed && loaded instanceof Loaded(Posts posts, PostWriter _, Receipts receipts)) {
       changed = false;
       Arrivals arrivals = posts.arrivals;
@@ -307,9 +279,9 @@ public final class Kept {
     loaded = null;
     ownCameBack = false;
     bypassesFor = List.of();
-    if (!uncommitted.isEmpty()) {
-      onMissed(live.last(), uncommitted.stream().map(LivePost::mark).toList());
-      uncommitted.clear();
+    if (hasUncommitted) {
+      hasUncommitted = false;
+      onMissed(live.last());
     }
   }
 }

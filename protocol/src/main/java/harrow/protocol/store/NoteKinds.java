@@ -10,5 +10,10 @@ public final class NoteKinds {
   static final int RECEIPTS = 6;
   static final int FLOOR = 5;
 
+  // What readers have had.
+  static final int CONSUMER = 10;
+  static final int ACKNOWLEDGED = 11;
+  static final int EPOCH = 12;
+
   private NoteKinds() {}
 }

@@ -1,5 +1,6 @@
 package harrow.protocol.store;
 
+import harrow.protocol.api.Payload;
 import harrow.protocol.kept.Attachment;
 import harrow.protocol.kept.Cursor;
 import harrow.protocol.kept.MessageId;
@@ -7,9 +8,12 @@ import harrow.protocol.kept.Post;
 import harrow.protocol.wire.Writer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Reads kept messages for clients, a page at a time (H6). */
@@ -73,54 +77,58 @@ public final class PostReader {
     this.posts = posts;
   }
 
-  /** Every message after the cursor. Without one, only what no client had is a gap. */
+  /** Every message after the cursor. Without one, only what no consumer had is a gap. */
   public Page<Cursor> after(@Nullable Cursor cursor, long maxBytes) {
-    return byArrival(
-        cursor == null ? 0 : posts.arrivals.resolve(cursor), false, cursor == null, maxBytes);
+    return cursor == null
+        ? byArrival(0, false, feed -> feed.lostUnreadArrival, this::isLostToAll, maxBytes)
+        : byArrival(
+            posts.arrivals.resolve(cursor), false, feed -> feed.lostArrival, _ -> true, maxBytes);
   }
 
-  /** The messages that no client has been given, from the cursor on if that is further. */
-  public Page<Cursor> unread(@Nullable Cursor cursor, long maxBytes) {
-    return byArrival(
-        Math.max(posts.arrivals.read(), cursor == null ? 0 : posts.arrivals.resolve(cursor)),
-        true,
-        true,
-        maxBytes);
+  private boolean isLostToAll(Feed feed) {
+    return new ConsumerNotes(posts)
+        .byConsumer(Had.FeedName.of(feed)).values().stream()
+            .noneMatch(numbers -> Unread.coversExpired(numbers, feed));
   }
 
-  public void markRead(Cursor upTo) {
-    posts.arrivals.markRead(upTo);
+  /** The same for {@link Unread}, with gaps only for the feeds of which it has missed some. */
+  Page<Cursor> unread(Cursor cursor, Predicate<Feed> missed, long maxBytes) {
+    long after = Math.max(posts.arrivals.read(), posts.arrivals.resolve(cursor));
+    return byArrival(after, true, feed -> feed.lostUnreadArrival, missed, maxBytes);
   }
 
-  /** Says of some live messages whether they have yet to reach a client. */
-  public void mark(List<MessageId> ids, boolean unread) {
-    for (MessageId id : ids) {
-      if (posts.feeds.find(id) instanceof Feed feed) {
-        posts.rows.mark(feed.key(), id.seq(), unread);
-      }
-    }
-    if (unread) {
-      posts.arrivals.onUnread();
-    }
+  /** Whether a live message will be on this disk. It is empty while its feed is unknown here. */
+  public Optional<Boolean> willHold(MessageId id) {
+    return Optional.ofNullable(posts.feeds.find(id))
+        .map(feed ->
+            feed.had.contains(id.seq())
+                || (posts.mayHold(feed)
+                    && posts.feeds.lackOfRoom(id.author(), Payload.MAX_BYTES, Posts.SLACK)
+                        == null));
   }
 
   private Page<Cursor> byArrival(
-      long after, boolean unreadOnly, boolean unreadGapsOnly, long maxBytes) {
+      long after,
+      boolean unreadOnly,
+      ToLongFunction<Feed> lastLost,
+      Predicate<Feed> missed,
+      long maxBytes) {
     Collector page = new Collector(maxBytes, true, unreadOnly);
     posts.rows.byArrival(after, unreadOnly, page);
     long end = page.cutAfter instanceof PostStorage.Row row ? row.arrival() : posts.arrivals.last();
     Set<String> authors = new TreeSet<>();
-    long firstLost = end;
+    LongSummaryStatistics losses = new LongSummaryStatistics();
     // A page without holes has lost nothing.
     for (Feed feed : end - after > page.entries.size() ? posts.feeds.all() : List.<Feed>of()) {
-      long lost = unreadGapsOnly ? feed.lostUnreadArrival : feed.lostArrival;
-      if (lost > after && lost <= end) {
+      long lost = lastLost.applyAsLong(feed);
+      if (lost > after && lost <= end && missed.test(feed)) {
         authors.add(feed.author.name());
-        firstLost = Math.min(firstLost, lost);
+        losses.accept(lost);
       }
     }
     if (!authors.isEmpty()) {
-      long at = firstLost;
+      // A consumer acknowledges a gap by its cursor, which must cover all that the gap names.
+      long at = unreadOnly ? losses.getMax() : losses.getMin();
       long before =
           page.entries.stream()
               .filter(entry ->

@@ -21,7 +21,7 @@ public interface PostStorage {
    *
    * @param dueUs when it expires
    * @param arrival its place in the order in which clients are told, from 1
-   * @param unread whether no client was given it live
+   * @param unread false if a version without consumers gave it to a client live
    */
   record Row(
       long feed, long seq, long timeUs, long dueUs, long arrival, boolean unread, byte[] bytes) {}
@@ -38,8 +38,6 @@ public interface PostStorage {
 
   /** Gives a waiting message its arrival. */
   void place(long feed, long seq, long arrival);
-
-  void mark(long feed, long seq, boolean unread);
 
   long lastArrival();
 

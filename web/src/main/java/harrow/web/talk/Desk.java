@@ -175,6 +175,7 @@ public final class Desk implements AutoCloseable {
         .keeping()
         .listen(
             room.group,
+            "harrow web",
             event -> {
               if (event instanceof KeptEvent.Live) {
                 toRoom.accept(event);

@@ -1,0 +1,203 @@
+package harrow.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * One {@link Keeping#follow}. A message comes from the node's disk, which knows its author's order.
+ * Its live copy is held meanwhile, and is told instead once it is clear that the disk will not.
+ *
+ * <p>Only the listener's thread uses it, but for {@link #request} and {@link #end}.
+ */
+final class Follower {
+  /** Overflow drops the oldest live copy, which leaves that message to the disk. */
+  private static final long MAX_HELD_BYTES = 32 << 20;
+
+  /** With the node's own part, a cursor then fits one sector of a disk. */
+  private static final int MAX_AHEAD_CHARS = 440;
+
+  private record Held(KeptMessage message, long sinceNanos, long bytes) {
+    Duration left() {
+      Duration left = message.expiresIn().minusNanos(System.nanoTime() - sinceNanos);
+      return left.isNegative() ? Duration.ZERO : left;
+    }
+  }
+
+  final String group;
+  private final Consumer<KeptEvent> listener;
+  private final BiConsumer<String, Runnable> unlessOnDisk;
+  private final SequencedMap<String, Held> held = new LinkedHashMap<>();
+  private final KeptIds told;
+
+  /** Those told ahead of the node's cursor. Our cursors name them, so no later run repeats them. */
+  private final KeptIds ahead;
+
+  private volatile String nodeCursor;
+  private volatile boolean ended;
+  private List<String> present = List.of();
+  private long heldBytes;
+  private boolean upToDate;
+  private boolean diskHasFailed;
+
+  /**
+   * Begins after a cursor, which may be empty.
+   *
+   * @param unlessOnDisk asks the node for the message with an id, and runs a task if it has none
+   */
+  Follower(
+      String group,
+      String after,
+      Consumer<KeptEvent> listener,
+      BiConsumer<String, Runnable> unlessOnDisk) {
+    this.group = group;
+    this.listener = listener;
+    this.unlessOnDisk = unlessOnDisk;
+    nodeCursor = after.split("\\+", 2)[0];
+    told = KeptIds.parse(after);
+    ahead = KeptIds.parse(after);
+  }
+
+  ObjectNode request() {
+    return KeptWire.request("follow", group).put("after", nodeCursor.isEmpty() ? null : nodeCursor);
+  }
+
+  void end() {
+    ended = true;
+  }
+
+  void onLive(KeptMessage message) {
+    String id = message.id();
+    if (told.contains(id) || (held.containsKey(id) && !message.proved())) {
+      return;
+    }
+    drop(id);
+    Held copy = new Held(message, System.nanoTime(), 512L + message.payload().bytes().length);
+    held.put(id, copy);
+    heldBytes += copy.bytes;
+    while (heldBytes > MAX_HELD_BYTES) {
+      drop(held.firstEntry().getKey());
+    }
+    if (diskHasFailed) {
+      release(_ -> true);
+    }
+  }
+
+  void onView(Event.View view) {
+    present = view.members().stream().map(Member::name).toList();
+    askAfterOrphans();
+  }
+
+  void onReconnected() {
+    upToDate = false;
+    diskHasFailed = false;
+    present = List.of();
+  }
+
+  void onAnswer(JsonNode answer) {
+    if (Wire.text(answer, "event").equals("live_only")) {
+      String feed = KeptIds.Id.of(Wire.text(answer, "id")).feed();
+      release(copy -> KeptIds.Id.of(copy.message.id()).feed().equals(feed));
+    } else {
+      KeptWire.event(answer).ifPresent(this::on);
+    }
+  }
+
+  private void on(KeptEvent event) {
+    switch (event) {
+      case KeptEvent.Arrived(KeptMessage message, String cursor) -> onStored(message, cursor);
+      case KeptEvent.Expired(String _, List<String> authors, String cursor) -> {
+        releaseUnlessOnDisk(copy -> authors.contains(copy.message.from()));
+        listener.accept(new KeptEvent.Expired(group, authors, moveTo(cursor)));
+      }
+      case KeptEvent.UpToDate(String _, String cursor) -> {
+        upToDate = true;
+        diskHasFailed = false;
+        askAfterOrphans();
+        listener.accept(new KeptEvent.UpToDate(group, moveTo(cursor)));
+      }
+      case KeptEvent.Failed _ -> {
+        diskHasFailed = true;
+        listener.accept(event);
+        release(_ -> true);
+      }
+      case KeptEvent.Live _ -> throw new IllegalStateException("no answer is live");
+    }
+  }
+
+  private void onStored(KeptMessage message, String cursor) {
+    drop(message.id());
+    if (message.key().isPresent()) {
+      held.values().stream()
+          .map(Held::message)
+          .filter(old -> old.key().equals(message.key()) && old.from().equals(message.from()))
+          .filter(old -> !old.sent().isAfter(message.sent()))
+          .toList()
+          .forEach(replaced -> drop(replaced.id()));
+    }
+    ahead.remove(message.id());
+    String next = moveTo(cursor);
+    if (!told.contains(message.id())) {
+      told.add(message.id());
+      listener.accept(new KeptEvent.Arrived(message, next));
+    }
+  }
+
+  /** What the node has not written by the time that its author is gone may never be fetched. */
+  private void askAfterOrphans() {
+    if (upToDate) {
+      releaseUnlessOnDisk(copy -> copy.message.proved() && !present.contains(copy.message.from()));
+    }
+  }
+
+  private void releaseUnlessOnDisk(Predicate<Held> doubtful) {
+    for (Held copy : inOrder(doubtful)) {
+      unlessOnDisk.accept(copy.message.id(), () -> release(copy));
+    }
+  }
+
+  private List<Held> inOrder(Predicate<Held> wanted) {
+    return held.values().stream()
+        .filter(wanted)
+        .sorted(
+            Comparator.comparing((Held copy) -> copy.message.sent())
+                .thenComparing(copy -> KeptIds.Id.of(copy.message.id()).number()))
+        .toList();
+  }
+
+  private void release(Predicate<Held> wanted) {
+    inOrder(wanted).forEach(this::release);
+  }
+
+  private void release(Held copy) {
+    KeptMessage live = copy.message;
+    if (ended || !copy.equals(held.get(live.id()))) {
+      return;
+    }
+    drop(live.id());
+    // An id that is not proved may be another member's way to silence the true message.
+    if (live.proved()) {
+      told.add(live.id());
+      ahead.add(live.id());
+    }
+    listener.accept(new KeptEvent.Arrived(live.expiringIn(copy.left()), moveTo(nodeCursor)));
+  }
+
+  private void drop(String id) {
+    if (held.remove(id) instanceof Held copy) {
+      heldBytes -= copy.bytes;
+    }
+  }
+
+  private String moveTo(String cursor) {
+    nodeCursor = cursor;
+    return cursor + ahead.text(MAX_AHEAD_CHARS);
+  }
+}

@@ -1,0 +1,90 @@
+package harrow.client;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.Arrays;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** One group's kept messages for one consumer: it drops repeats, and acknowledges. */
+final class KeptConsumer {
+  /** The node takes 256 bytes. */
+  private static final int MAX_DEFAULT_CHARS = 80;
+
+  final String name;
+  private final String group;
+  private final BiConsumer<KeptEvent, Runnable> listener;
+  private final Consumer<ObjectNode> node;
+  private final KeptIds told = new KeptIds();
+  private final KeptIds acknowledged = new KeptIds();
+
+  KeptConsumer(
+      String group,
+      String name,
+      BiConsumer<KeptEvent, Runnable> listener,
+      Consumer<ObjectNode> node) {
+    this.group = group;
+    this.name = name;
+    this.listener = listener;
+    this.node = node;
+  }
+
+  /** The main class, jar or source file that this JVM was started with. */
+  static String programName() {
+    String main =
+        Arrays.stream(System.getProperty("sun.java.command", "").split(" ", -1))
+            .filter(word -> !word.startsWith("jdk.compiler/"))
+            .findFirst()
+            .orElse("");
+    int start = Math.max(main.lastIndexOf('/') + 1, main.length() - MAX_DEFAULT_CHARS);
+    return "java:" + main.substring(start);
+  }
+
+  void tell(KeptEvent event) {
+    boolean isNews =
+        switch (event) {
+          case KeptEvent.Live live -> admit(live.message(), live.message().proved());
+          case KeptEvent.Arrived arrived -> admit(arrived.message(), true);
+          default -> true;
+        };
+    if (isNews) {
+      listener.accept(event, () -> acknowledge(event));
+    }
+  }
+
+  /** An id that is not sure may be another member's way to silence the true message. */
+  private synchronized boolean admit(KeptMessage message, boolean sure) {
+    if (told.contains(message.id())) {
+      if (acknowledged.contains(message.id())) {
+        // The node died before it had saved the first.
+        send("id", message.id());
+      }
+      return false;
+    }
+    if (sure) {
+      told.add(message.id());
+    }
+    return true;
+  }
+
+  private void acknowledge(KeptEvent event) {
+    switch (event) {
+      case KeptEvent.Live live -> acknowledge(live.message(), live.message().proved());
+      case KeptEvent.Arrived arrived -> acknowledge(arrived.message(), true);
+      case KeptEvent.Expired gap -> send("cursor", gap.cursor());
+      case KeptEvent.UpToDate _, KeptEvent.Failed _ -> {}
+    }
+  }
+
+  private synchronized void acknowledge(KeptMessage message, boolean sure) {
+    if (sure) {
+      acknowledged.add(message.id());
+    }
+    send("id", message.id());
+  }
+
+  private void send(String field, String value) {
+    // With a ref that nothing awaits, an older node's refusal troubles no listener.
+    ObjectNode ack = KeptWire.request("ack", group).put("ref", Keeping.REF_PREFIX);
+    node.accept(ack.put("consumer", name).put(field, value));
+  }
+}

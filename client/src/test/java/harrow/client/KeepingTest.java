@@ -1,0 +1,199 @@
+package harrow.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.net.StandardProtocolFamily;
+import java.net.UnixDomainSocketAddress;
+import java.nio.channels.Channels;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The test plays the node's side of a real socket, for a client that takes kept messages. */
+@Timeout(60)
+class KeepingTest {
+  private final BlockingQueue<KeptEvent> events = new LinkedBlockingQueue<>();
+  private final BlockingQueue<Event> others = new LinkedBlockingQueue<>();
+  @AutoClose private ServerSocketChannel server;
+  @AutoClose private SocketChannel node;
+  @AutoClose private Client client;
+  private BufferedReader requests;
+  private String followRef = "";
+
+  @BeforeEach
+  void connect(@TempDir Path dir) throws Exception {
+    Path socket = dir.resolve("s");
+    server = ServerSocketChannel.open(StandardProtocolFamily.UNIX);
+    server.bind(UnixDomainSocketAddress.of(socket));
+    var connecting = new FutureTask<>(() -> Client.connect(socket, others::add));
+    Thread.startVirtualThread(connecting);
+    accept();
+    client = connecting.get();
+  }
+
+  @Test
+  void onlyWhatTheListenerHasHandledIsAcknowledgedEvenIfItClosesTheClient() throws Exception {
+    client
+        .keeping()
+        .listen(
+            "g",
+            "crew",
+            event -> {
+              if (idOf(event).equals("b.f.1")) {
+                throw new IllegalStateException("this listener is meant to fail");
+              }
+              client.close();
+            });
+    var _ = client.join("g");
+    assertThat(request().path("consumer").asText()).isEqualTo("crew");
+    say(message("kept", 1) + "\n" + message("kept", 2) + "\n" + message("kept", 3));
+
+    assertThat(request().toString()).contains("\"ack\"", "crew", "b.f.2");
+    assertThat(requests.readLine()).isNull();
+  }
+
+  @Test
+  void aRepeatAfterTheNodesCrashIsDroppedAndAcknowledgedAgain() throws Exception {
+    client.keeping().listen("g", events::add);
+    say(message("message", 1));
+    request();
+    node.close();
+    accept();
+    say(message("kept", 1));
+
+    assertThat(request().path("id").asText()).isEqualTo("b.f.1");
+    assertThat(told()).containsExactly("b.f.1");
+  }
+
+  @Test
+  void aFollowerWaitsForTheDisksOrder() throws Exception {
+    follow("");
+    say(message("message", 2));
+    say(message("message", 1));
+    logged(1);
+    logged(2);
+
+    assertThat(told()).containsExactly("b.f.1", "b.f.2");
+  }
+
+  @Test
+  void aFollowerGetsTheLiveCopiesWhileTheDiskFailsAndNoSecondOnes() throws Exception {
+    follow("");
+    say(message("message", 1));
+    answer("'event':'keeping_failed','reason':'full'");
+    say(message("message", 2));
+    assertThat(told()).containsExactly("b.f.1", "b.f.2");
+
+    logged(1);
+    logged(2);
+    logged(3);
+    assertThat(told()).containsExactly("b.f.3");
+  }
+
+  @Test
+  void itsCursorKeepsALaterRunFromRepeatingThem() throws Exception {
+    Subscription first = follow("");
+    say(message("message", 2));
+    answer("'event':'live_only','id':'b.f.2'");
+    String cursor = ((KeptEvent.Arrived) events.take()).cursor();
+    first.close();
+    request();
+    follow(cursor);
+    logged(1);
+    logged(2);
+
+    assertThat(told()).containsExactly("b.f.1");
+  }
+
+  @Test
+  void aLiveCopyIsToldIfItsAuthorIsGoneAndTheNodeHasNone() throws Exception {
+    follow("");
+    say(message("message", 1));
+    answer("'event':'log_end','cursor':'e-0'");
+    say(
+        "{'event':'error','ref':%s,'reason':'this node holds no message b.f.1'}"
+            .formatted(request().get("ref")));
+
+    assertThat(told()).containsExactly("b.f.1");
+  }
+
+  @Test
+  void aWatchThatTheNodeEndsSaysWhy() throws Exception {
+    Subscription watch = client.keeping().watchReceipts("g", "b.f.1", _ -> {});
+    say("{'event':'error','ref':%s,'reason':'it has expired'}".formatted(request().get("ref")));
+
+    assertThatThrownBy(watch.ended()::get).hasMessageContaining("it has expired");
+  }
+
+  private Subscription follow(String after) throws IOException {
+    Subscription subscription = client.keeping().follow("g", after, events::add);
+    followRef = request().path("ref").asText();
+    return subscription;
+  }
+
+  /** The ids that have been told since the last call, once the client has read all. */
+  private List<String> told() throws Exception {
+    say("{'event':'rekeying','group':'g'}");
+    while (!(others.take() instanceof Event.Rekeying)) {
+      // Those of the connection come first.
+    }
+    List<KeptEvent> taken = new ArrayList<>();
+    events.drainTo(taken);
+    return taken.stream().map(KeepingTest::idOf).filter(id -> !id.isEmpty()).toList();
+  }
+
+  private static String idOf(KeptEvent event) {
+    return switch (event) {
+      case KeptEvent.Arrived arrived -> arrived.message().id();
+      case KeptEvent.Live live -> live.message().id();
+      default -> "";
+    };
+  }
+
+  private static String message(String event, int number) {
+    return "{'group':'g'," + fields(event, number) + "}";
+  }
+
+  private static String fields(String event, int number) {
+    return "'event':'%s','from':'b/1','proved':true,'text':'x','id':'b.f.%d','cursor':'e-%d'"
+        .formatted(event, number, number);
+  }
+
+  private void logged(int number) throws IOException {
+    answer(fields("logged", number));
+  }
+
+  private void answer(String fields) throws IOException {
+    say("{'group':'g','ref':'%s',%s}".formatted(followRef, fields));
+  }
+
+  private void accept() throws IOException {
+    node = server.accept();
+    requests = new BufferedReader(Channels.newReader(node, UTF_8));
+    say("{'event':'hello','node':'a','protocol':1,'clock_ms':4000,'started_ms':1000}");
+  }
+
+  private void say(String json) throws IOException {
+    node.write(UTF_8.encode(json.replace('\'', '"') + "\n"));
+  }
+
+  private JsonNode request() throws IOException {
+    return new ObjectMapper().readTree(requests.readLine());
+  }
+}

@@ -1,0 +1,207 @@
+package harrow.node.clients;
+
+import static harrow.node.clients.Pair.GROUP;
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.crypto.Entropy;
+import harrow.crypto.Identity;
+import harrow.node.clients.Pair.Client;
+import harrow.node.store.InlineStore;
+import harrow.protocol.api.Payload;
+import harrow.protocol.kept.LivePost;
+import harrow.protocol.kept.MessageId;
+import harrow.protocol.kept.Post;
+import harrow.protocol.store.PostReader;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A kept message counts as had only on its consumer's own word (H6). */
+class ConsumersTest {
+  private final Pair pair = new Pair();
+  @AutoClose private InlineStore disk;
+  @AutoClose private InlineStore sendersDisk;
+  private Client sender;
+
+  @BeforeEach
+  void meet(@TempDir Path directory) {
+    disk = useStore(pair.ana, "ana", directory);
+    sendersDisk = useStore(pair.bo, "bo", directory);
+    pair.ana.stayIn(0, GROUP);
+    sender = pair.join(pair.bo);
+    sender.awaitMembers(2);
+    pair.runFor(6 * SECOND);
+  }
+
+  @Test
+  void whatIsToldLateAndNotAcknowledgedIsToldToTheNextClient() {
+    keep(60, "one", "two", "three");
+    Client first = consumer("sub");
+    acknowledge(first, "two");
+    pair.runFor(6 * SECOND);
+
+    assertThat(textsOf(first)).containsExactly("one", "two", "three");
+    assertThat(textsOf(consumer("sub"))).containsExactly("one", "three");
+  }
+
+  @Test
+  void andSoIsWhatIsToldLive() {
+    Client first = consumer("sub");
+    keep(60, "one", "two");
+    acknowledge(first, "one");
+
+    assertThat(textsOf(first)).containsExactly("one", "two");
+    assertThat(textsOf(consumer("sub"))).containsExactly("two");
+  }
+
+  @Test
+  void oneConsumersWordCountsForNoOther() {
+    keep(60, "one");
+    acknowledge(consumer("chat"), "one");
+
+    assertThat(textsOf(consumer("sub"))).containsExactly("one");
+    assertThat(textsOf(consumer(""))).containsExactly("one");
+    assertThat(textsOf(consumer("chat"))).isEmpty();
+  }
+
+  @Test
+  void theSlowerOfTwoClientsUnderOneNameIsToldEverythingToo() {
+    // Many pages of them.
+    String[] orders = IntStream.range(0, 12).mapToObj("%-60000d"::formatted).toArray(String[]::new);
+    keep(60, orders);
+    Client slow = pair.new Client(pair.ana);
+    slow.ask(new Request.Join(GROUP, Optional.empty(), false, true, "sub"));
+    pair.runUntil(() -> !textsOf(slow).isEmpty());
+    slow.backlogBytes = PageFeed.roomOf(slow.session) + 1;
+    Client quick = consumer("sub");
+    List.of(orders).forEach(order -> acknowledge(quick, order));
+    assertThat(textsOf(slow).size()).isLessThan(orders.length);
+    slow.backlogBytes = 0;
+    pair.runFor(SECOND);
+
+    assertThat(textsOf(slow).size()).isEqualTo(orders.length);
+  }
+
+  @Test
+  void aClientWithoutANameIsToldNothingTwiceOnOneConnection() {
+    keep(60, "one");
+    Client client = consumer("");
+    keep(60, "two");
+    client.leave();
+    keep(60, "three");
+    join(client, "");
+
+    assertThat(textsOf(client)).containsExactly("one", "two", "three");
+  }
+
+  @Test
+  void whatExpiresIsAGapForThoseAloneWhoHadNotHadItUntilTheyAcknowledgeThat() {
+    keep(5, "one");
+    acknowledge(consumer("chat"), "one");
+    pair.runFor(6 * SECOND);
+    assertThat(gapsOf(consumer("chat"))).isEmpty();
+    assertThat(gapsOf(consumer("sub"))).hasSize(1);
+
+    Client again = consumer("sub");
+    ask(again, new KeptRequest.Ack(GROUP, "", null, null, gapsOf(again).getFirst().cursor()));
+    pair.runFor(SECOND);
+    assertThat(gapsOf(consumer("sub"))).isEmpty();
+  }
+
+  @Test
+  void whatWasHadWhileTheDiskWasFullComesNoSecondTime() {
+    Client first = consumer("sub");
+    keep(60, "one");
+    disk.fault = InlineStore.Fault.FULL;
+    keep(60, "two");
+    acknowledge(first, "one");
+    acknowledge(first, "two");
+    Client meanwhile = consumer("sub");
+    disk.fault = InlineStore.Fault.NONE;
+    pair.runFor(9 * SECOND);
+
+    assertThat(textsOf(consumer("chat"))).containsExactly("one", "two");
+    assertThat(textsOf(first)).containsExactly("one", "two");
+    assertThat(textsOf(meanwhile)).isEmpty();
+    assertThat(textsOf(consumer("sub"))).isEmpty();
+  }
+
+  private InlineStore useStore(Switchboard node, String name, Path directory) {
+    Identity identity = pair.identities.get(name);
+    InlineStore store = new InlineStore(directory.resolve(name), identity, () -> pair.nowUs);
+    node.useStore(store, identity.authority(), Entropy.seeded(1));
+    return store;
+  }
+
+  private void keep(int keepS, String... texts) {
+    for (String text : texts) {
+      var send = new Request.Send(GROUP, "r", new Payload(text.getBytes(UTF_8), true));
+      ask(sender, new KeptRequest.Keep(send, keepS, "", null));
+    }
+    pair.runFor(SECOND);
+  }
+
+  private Client consumer(String name) {
+    return join(pair.new Client(pair.ana), name);
+  }
+
+  private Client join(Client client, String consumer) {
+    client.ask(new Request.Join(GROUP, Optional.empty(), false, true, consumer));
+    pair.runFor(100 * MS);
+    return client;
+  }
+
+  private void acknowledge(Client client, String text) {
+    MessageId id = toldTo(client).get(textsOf(client).indexOf(text)).id();
+    ask(client, new KeptRequest.Ack(GROUP, "", null, id, null));
+    pair.runFor(100 * MS);
+  }
+
+  private static void ask(Client client, KeptRequest request) {
+    client.ask(new Request.ForStore(request));
+  }
+
+  private record Told(MessageId id, Post post) {}
+
+  private static List<Told> toldTo(Client client) {
+    List<Told> told = new ArrayList<>();
+    for (Notice notice : client.heard) {
+      if (notice instanceof Notice.Message message) {
+        LivePost live = LivePost.of(message.message().payload());
+        told.add(new Told(live.id("bo"), live.post()));
+      } else if (entryOf(notice) instanceof PostReader.Message late) {
+        told.add(new Told(late.id(), late.post()));
+      }
+    }
+    return told;
+  }
+
+  private static List<String> textsOf(Client client) {
+    return toldTo(client).stream()
+        .map(it -> new String(it.post.body().payload().bytes(), UTF_8))
+        .toList();
+  }
+
+  private static List<PostReader.Gap> gapsOf(Client client) {
+    return client.heard.stream()
+        .map(ConsumersTest::entryOf)
+        .filter(PostReader.Gap.class::isInstance)
+        .map(PostReader.Gap.class::cast)
+        .toList();
+  }
+
+  private static PostReader.Entry entryOf(Notice notice) {
+    return notice instanceof Notice.FromStore(String _, KeptNotice(String _, KeptNotice.Told told))
+        ? told.entry()
+        : null;
+  }
+}

@@ -1,0 +1,53 @@
+package harrow.node.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.node.store.Camp.Node;
+import harrow.protocol.kept.Cursor;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.Statement;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A cursor is good for as long as its disk is (H6). */
+class CursorsTest extends KeptCamp {
+  @Test
+  void aCursorOutlastsAnyNumberOfRestarts() {
+    send(ana, "old");
+    camp.settle();
+    Cursor cursor = after(ana, null).next();
+    for (int run = 0; run < 70; run++) {
+      ana.kill();
+      restart(ana);
+      send(ana, "new");
+      camp.settle();
+    }
+
+    assertThat(words(after(ana, cursor))).hasSize(70).containsOnly("new");
+  }
+
+  @Test
+  void cursorsLeadOnAfterTheNoteOfArrivalsIsDamaged() throws Exception {
+    List<String> orders = sendMany(ana, "order ", 3);
+    camp.settle();
+    damage(ana, "UPDATE notes SET sealed = x'00' WHERE kind = 3");
+
+    assertThat(told(ana)).isEqualTo(orders);
+    assertThat(words(after(ana, after(ana, null).next()))).isEmpty();
+  }
+
+  private void damage(Node node, String sql) throws Exception {
+    node.kill();
+    try (Connection file = DriverManager.getConnection("jdbc:sqlite:" + node.file());
+        Statement statement = file.createStatement()) {
+      statement.execute(sql);
+    }
+    restart(node);
+  }
+
+  private void restart(Node node) {
+    node.start();
+    meet(List.of(ana, bo, cy), List.of());
+  }
+}

@@ -1,0 +1,134 @@
+package harrow.protocol.store;
+
+import harrow.protocol.kept.Cursor;
+import harrow.protocol.kept.FeedHeader;
+import harrow.protocol.kept.Spans;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One client's way through what its consumer has not acknowledged (H6). It takes the consumer's
+ * word as that stood at its first page, so two clients under one name are both given everything.
+ * Only the store's thread may use it.
+ */
+public final class Unread {
+  /** The floor only saves work, so one acknowledgement raises it by no more than this. */
+  private static final long FLOOR_BYTES = 4 << 20;
+
+  private static final long FLOOR_PAGE_BYTES = 32 << 10;
+
+  private final String consumer;
+  private final Had had = new Had();
+  private @Nullable Cursor floor;
+
+  public Unread(String consumer) {
+    this.consumer = consumer;
+  }
+
+  /**
+   * The next page.
+   *
+   * @param after null for the first
+   * @param more what the client has had since the last, or besides what the disk says
+   */
+  public PostReader.Page<Cursor> next(Kept kept, @Nullable Cursor after, Had more, long maxBytes) {
+    Posts posts = kept.posts();
+    if (floor == null) {
+      ConsumerNotes notes = new ConsumerNotes(posts);
+      posts.feeds.all().stream()
+          .filter(feed -> !feed.isFile())
+          .forEach(feed -> load(notes, Had.FeedName.of(feed)));
+      floor = loadPlace(notes);
+    }
+    had.addAll(more);
+    PostReader.Page<Cursor> page = read(kept, after == null ? floor : after, maxBytes, _ -> {});
+    page.entries().removeIf(entry -> entry instanceof PostReader.Message it && had.contains(it));
+    return page;
+  }
+
+  /** Saves a consumer's word that it has had those. */
+  public static void acknowledge(Kept kept, String consumer, Had more) {
+    ConsumerNotes notes = new ConsumerNotes(kept.posts());
+    more.feeds.forEach((feed, numbers) -> notes.add(consumer, feed, numbers));
+    Unread rest = new Unread(consumer);
+    Cursor from = rest.loadPlace(notes);
+    more.marks.forEach(rest.had::addMark);
+    if (more.gap != null) {
+      rest.had.addGap(more.gap);
+    }
+    Cursor floor = rest.firstOwed(kept, notes, from);
+    notes.save(
+        consumer,
+        new ConsumerNotes.Place(
+            floor, Objects.requireNonNull(rest.had.gap), List.copyOf(rest.had.marks)));
+  }
+
+  /**
+   * Returns the cursor before the first thing that is owed, and turns marks into ids on the way.
+   */
+  private Cursor firstOwed(Kept kept, ConsumerNotes notes, Cursor from) {
+    Cursor reached = from;
+    for (long bytes = 0; bytes < FLOOR_BYTES; bytes += FLOOR_PAGE_BYTES) {
+      var page = read(kept, reached, FLOOR_PAGE_BYTES, feed -> load(notes, feed));
+      for (PostReader.Entry entry : page.entries()) {
+        if (!(entry instanceof PostReader.Message message)) {
+          return reached;
+        }
+        Had.FeedName feed = Had.FeedName.of(message.id());
+        load(notes, feed);
+        if (!had.contains(message)) {
+          return reached;
+        }
+        if (!had.marks.isEmpty() && had.marks.remove(Had.markOf(message.id(), message.post()))) {
+          had.add(message.id());
+          notes.add(consumer, feed, had.of(feed));
+        }
+        reached = Objects.requireNonNull(message.cursor());
+      }
+      reached = page.next();
+      if (page.last()) {
+        break;
+      }
+    }
+    return reached;
+  }
+
+  private PostReader.Page<Cursor> read(
+      Kept kept, Cursor after, long maxBytes, Consumer<Had.FeedName> load) {
+    long toldOf = had.gap == null ? 0 : kept.posts().arrivals.resolve(had.gap);
+    return kept.reader()
+        .unread(
+            after,
+            feed -> {
+              if (feed.lostUnreadArrival <= toldOf) {
+                return false;
+              }
+              load.accept(Had.FeedName.of(feed));
+              return !coversExpired(had.of(Had.FeedName.of(feed)), feed);
+            },
+            maxBytes);
+  }
+
+  /** Whether a reader with those numbers has lost nothing by the feed's expiries. */
+  static boolean coversExpired(Spans numbers, Feed feed) {
+    return numbers.firstAbsent(1)
+        > Math.max(
+            feed.expiredSeq, feed.header.kind() == FeedHeader.Kind.KEYED ? feed.had.last() : 0);
+  }
+
+  private Cursor loadPlace(ConsumerNotes notes) {
+    ConsumerNotes.Place place = notes.placeOf(consumer);
+    place.marks().forEach(had::addMark);
+    had.addGap(place.gap());
+    return place.floor();
+  }
+
+  private void load(ConsumerNotes notes, Had.FeedName feed) {
+    if (!had.feeds.containsKey(feed)) {
+      Spans numbers = notes.numbers(consumer, feed);
+      had.of(feed).addAll(numbers);
+    }
+  }
+}
