@@ -17,4 +17,5 @@ None of these was built; they fell on paper.
 A first plan released it on a timer just before its expiry. That puts a short-lived "cancel" before its "go", so the store lets no withheld message expire instead. What is told ahead of the disk is named in the library's cursor, so a later run does not repeat it.
 
 **Costs.** Each attached consumer reads every message back from the disk twice, once to skip it and once to raise its cursor, and acknowledgements take a commit for each batch.
-Two programs under one name share one record, so after their node's crash the slower does not get what the quicker had acknowledged.
+
+**A wrong guess.** The first version let a client that reconnects start from its consumer's record. But two default `sub`s share one, so after a restart of their node the first to return took the late messages from the other. A client now brings its own cursor, and the record counts only up to that. It costs a `kept_through` event for each page.

@@ -285,7 +285,7 @@ public final class Keeping {
   /** Adds to a request to join whether the client takes kept messages, and as which consumer. */
   ObjectNode joining(String group, ObjectNode request) {
     return consumers.get(group) instanceof KeptConsumer consumer
-        ? request.put("kept", true).put("consumer", consumer.name)
+        ? consumer.joining(request)
         : request.put("kept", false);
   }
 
@@ -304,7 +304,7 @@ public final class Keeping {
   /** Takes an event that answers no request. */
   void take(JsonNode json) {
     if (consumers.get(Wire.text(json, "group")) instanceof KeptConsumer consumer) {
-      KeptWire.event(json).ifPresent(consumer::tell);
+      consumer.take(json);
     }
   }
 

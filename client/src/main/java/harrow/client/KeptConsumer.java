@@ -1,21 +1,24 @@
 package harrow.client;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Arrays;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One group's kept messages for one consumer: it drops repeats, and acknowledges. */
 final class KeptConsumer {
   /** The node takes 256 bytes. */
   private static final int MAX_DEFAULT_CHARS = 80;
 
-  final String name;
+  private final String name;
   private final String group;
   private final BiConsumer<KeptEvent, Runnable> listener;
   private final Consumer<ObjectNode> node;
   private final KeptIds told = new KeptIds();
   private final KeptIds acknowledged = new KeptIds();
+  private volatile @Nullable String cursor;
 
   KeptConsumer(
       String group,
@@ -37,6 +40,18 @@ final class KeptConsumer {
             .orElse("");
     int start = Math.max(main.lastIndexOf('/') + 1, main.length() - MAX_DEFAULT_CHARS);
     return "java:" + main.substring(start);
+  }
+
+  ObjectNode joining(ObjectNode request) {
+    return request.put("kept", true).put("consumer", name).put("after", cursor);
+  }
+
+  /** Takes an event from the node's disk. */
+  void take(JsonNode json) {
+    if (json.has("cursor")) {
+      cursor = Wire.text(json, "cursor");
+    }
+    KeptWire.event(json).ifPresent(this::tell);
   }
 
   void tell(KeptEvent event) {

@@ -262,7 +262,7 @@ final class Session {
       case "rekeying" -> listener.accept(new Event.Rekeying(Wire.text(json, "group")));
       case "view" -> onView(Wire.view(json));
       case "gap" -> onGap(json);
-      case "kept", "keeping_failed" -> keeping.take(json);
+      case "kept", "kept_through", "keeping_failed" -> keeping.take(json);
       case "saved" -> findSend(json).ifPresent(send -> send.onSaved.accept(json));
       case "forgery" -> listener.accept(Wire.forgery(json));
       case "left" -> onLeft(Wire.left(json));

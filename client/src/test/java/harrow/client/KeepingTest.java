@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.BufferedReader;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.StandardProtocolFamily;
 import java.net.UnixDomainSocketAddress;
@@ -14,6 +15,7 @@ import java.nio.channels.Channels;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -79,6 +81,42 @@ class KeepingTest {
 
     assertThat(request().path("id").asText()).isEqualTo("b.f.1");
     assertThat(told()).containsExactly("b.f.1");
+  }
+
+  @Test
+  void aJoinSaysHowFarThisClientHasBeenTold() throws Exception {
+    client.keeping().listen("g", events::add);
+    say("{'event':'kept_through','group':'g','cursor':'e-7'}");
+    assertThat(told()).isEmpty();
+    var _ = client.join("g");
+
+    assertThat(request().path("after").asText()).isEqualTo("e-7");
+  }
+
+  @Test
+  void uploadsShareOneWindow() throws Exception {
+    List<Thread> uploaders = new ArrayList<>();
+    for (int file = 0; file < 2; file++) {
+      var bytes = new ByteArrayInputStream(new byte[4 << 20]);
+      uploaders.add(
+          Thread.ofPlatform()
+              .daemon()
+              .start(
+                  new FutureTask<>(() ->
+                      client
+                          .keeping()
+                          .sendFile(
+                              Send.text("g", ""), Duration.ofHours(1), "map", bytes, _ -> {}))));
+      for (int piece = 0; file == 0 && piece < 32; piece++) {
+        assertThat(request().path("op").asText()).isEqualTo("upload");
+      }
+    }
+    while (uploaders.getLast().getState() != Thread.State.WAITING) {
+      Thread.sleep(1);
+    }
+    var _ = client.status();
+
+    assertThat(request().path("op").asText()).isEqualTo("status");
   }
 
   @Test

@@ -81,6 +81,7 @@ final class GroupKept {
       return;
     }
     inquiries.put(new Asker(session, ref), inquiry);
+    inquiry.setOwed(true);
     if (desk.isDiskOverdue()) {
       inquiry.onFailure(StoreQueue.DISK_HANGS);
     }
@@ -127,7 +128,7 @@ final class GroupKept {
   private Inbox inboxOf(Session client) {
     String consumer = client.consumerIn(group);
     return client.inboxes.computeIfAbsent(
-        group, _ -> new Inbox(desk, group, client, consumer, acknowledgements.unsaved(consumer)));
+        group, _ -> new Inbox(desk, group, client, acknowledgements.unsaved(consumer)));
   }
 
   /** Returns the message as clients are to hear it, or throws {@link MalformedException}. */
@@ -225,7 +226,8 @@ final class GroupKept {
             sends.dueUs(nowUs),
             carrier.advance(nowUs, summary.soleHolder(), desk.tenure(group) != null));
     nextUs = Math.min(nextUs, acknowledgements.advance(nowUs));
-    for (Inbox inbox : inboxes(_ -> summary.hasUnread())) {
+    for (Inbox inbox :
+        inboxes(client -> summary.hasUnread() || !client.consumerIn(group).isEmpty())) {
       nextUs = Math.min(nextUs, inbox.advance(nowUs));
     }
     unstored.advance();

@@ -39,11 +39,13 @@ final class Inbox extends PageFeed<PostReader.Page<Cursor>> {
   private @Nullable Cursor cursor;
   private Event.@Nullable View readIn;
 
-  Inbox(StoreDesk desk, String group, Session session, String consumer, Had unsaved) {
+  Inbox(StoreDesk desk, String group, Session session, Had unsaved) {
     super(desk, group);
     this.session = session;
-    unread = new Unread(consumer);
-    told.addAll(unsaved);
+    unread = new Unread(session.consumerIn(group), session.resumedIn(group));
+    if (session.resumedIn(group) == null) {
+      told.addAll(unsaved);
+    }
   }
 
   void onLive(MessageId id) {
@@ -99,10 +101,17 @@ final class Inbox extends PageFeed<PostReader.Page<Cursor>> {
         }
         told.add(message.id());
       }
-      session.tell(new Notice.FromStore(group, new KeptNotice(null, new KeptNotice.Told(entry))));
+      tell(new KeptNotice.Told(entry));
+    }
+    if (!page.next().equals(cursor) && !session.consumerIn(group).isEmpty()) {
+      tell(new KeptNotice.End(page.next()));
     }
     cursor = page.next();
     return !page.last();
+  }
+
+  private void tell(KeptNotice.News news) {
+    session.tell(new Notice.FromStore(group, new KeptNotice(null, news)));
   }
 
   @Override

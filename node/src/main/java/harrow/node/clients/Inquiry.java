@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 abstract class Inquiry<T> extends PageFeed<T> {
   final Session session;
   final String ref;
+  private boolean owed;
   private boolean ended;
 
   private Inquiry(StoreDesk desk, Session session, KeptRequest request) {
@@ -30,6 +31,13 @@ abstract class Inquiry<T> extends PageFeed<T> {
 
   void end() {
     ended = true;
+    setOwed(false);
+  }
+
+  /** Says whether the client is still waiting to hear what the disk holds. */
+  void setOwed(boolean isOwed) {
+    session.owedAnswers += Boolean.compare(isOwed, owed);
+    owed = isOwed;
   }
 
   boolean isOver() {
@@ -39,6 +47,9 @@ abstract class Inquiry<T> extends PageFeed<T> {
   void tell(KeptNotice.News news) {
     if (!ended) {
       session.tell(new Notice.FromStore(group, new KeptNotice(ref, news)));
+    }
+    if (news instanceof KeptNotice.End || news instanceof KeptNotice.Tallied) {
+      setOwed(false);
     }
   }
 

@@ -19,7 +19,7 @@ public record KeptNotice(@Nullable String ref, News news) implements StoreNotice
 
   public record Told(PostReader.Entry entry) implements News {}
 
-  /** All that the node holds has been told. A listing has no cursor. */
+  /** All up to the cursor has been told. A listing has none, and is complete. */
   public record End(@Nullable Cursor cursor) implements News {}
 
   /** A follower will not be told of this live message, nor of others in its feed. */

@@ -3,6 +3,7 @@ package harrow.node.clients;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Payload;
 import harrow.protocol.api.Priority;
+import harrow.protocol.kept.Cursor;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -15,12 +16,18 @@ public sealed interface Request {
    *
    * @param kept whether it takes the kept messages that its consumer has not had
    * @param consumer the name under which it acknowledges those, which may be empty
+   * @param keptAfter how far it was told of those on its last connection
    */
   record Join(
-      String group, Optional<Position> after, boolean passing, boolean kept, String consumer)
+      String group,
+      Optional<Position> after,
+      boolean passing,
+      boolean kept,
+      String consumer,
+      @Nullable Cursor keptAfter)
       implements Request {
     public Join(String group, Optional<Position> after, boolean passing) {
-      this(group, after, passing, !passing, "");
+      this(group, after, passing, !passing, "", null);
     }
 
     public Join(String group) {

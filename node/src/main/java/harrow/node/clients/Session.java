@@ -1,9 +1,11 @@
 package harrow.node.clients;
 
+import harrow.protocol.kept.Cursor;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** One client, from {@link Switchboard#connect} to {@link Switchboard#disconnect}. */
 public final class Session {
@@ -15,7 +17,7 @@ public final class Session {
   /** Its way through each group's kept messages. */
   final Map<String, Inbox> inboxes = new HashMap<>();
 
-  private final Map<String, String> consumers = new HashMap<>();
+  private final Map<String, Request.Join> consumers = new HashMap<>();
   private final Outlet outlet;
   private final Set<String> wantsKept = new HashSet<>();
   private final Set<String> hearsKept = new HashSet<>();
@@ -29,6 +31,9 @@ public final class Session {
 
   boolean awaitsDisk;
 
+  /** Its inquiries that have yet to tell what the disk holds. */
+  int owedAnswers;
+
   Session(long id, Outlet outlet) {
     this.id = id;
     this.outlet = outlet;
@@ -37,6 +42,11 @@ public final class Session {
   /** Whether some send of this client has had no outcome yet. */
   public boolean awaitsOutcomes() {
     return owedBytes > 0;
+  }
+
+  /** Whether something that it has asked about kept messages is still being read. */
+  public boolean awaitsAnswers() {
+    return owedAnswers > 0;
   }
 
   /**
@@ -78,9 +88,10 @@ public final class Session {
    * Each join of a named consumer begins with all that it has not acknowledged. A client without a
    * name may acknowledge nothing, so it goes on from where it left.
    */
-  void consumeAs(String group, String consumer) {
-    if (!consumer.isEmpty() || !consumerIn(group).isEmpty()) {
-      consumers.put(group, consumer);
+  void consume(Request.Join join) {
+    String group = join.group();
+    if (!join.consumer().isEmpty() || !consumerIn(group).isEmpty()) {
+      consumers.put(group, join);
       inboxes.remove(group);
     } else if (inboxes.get(group) instanceof Inbox inbox) {
       inbox.onChanged();
@@ -88,7 +99,11 @@ public final class Session {
   }
 
   String consumerIn(String group) {
-    return consumers.getOrDefault(group, "");
+    return consumers.get(group) instanceof Request.Join join ? join.consumer() : "";
+  }
+
+  @Nullable Cursor resumedIn(String group) {
+    return consumers.get(group) instanceof Request.Join join ? join.keptAfter() : null;
   }
 
   boolean hearsKept(String group) {

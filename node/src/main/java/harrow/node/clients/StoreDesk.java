@@ -13,6 +13,7 @@ import harrow.protocol.api.Neighbour;
 import harrow.protocol.api.Payload;
 import harrow.protocol.api.Send;
 import harrow.protocol.api.Status;
+import harrow.protocol.kept.Cursor;
 import harrow.protocol.kept.LivePost;
 import harrow.protocol.store.Authors;
 import harrow.protocol.store.LiveRecord;
@@ -50,6 +51,7 @@ final class StoreDesk implements Bulk.Listener {
   private long memberships;
   private long nowUs;
   private long dueUs = NEVER;
+  private boolean knowsItsGroups;
   private boolean stopping;
 
   StoreDesk(
@@ -72,12 +74,19 @@ final class StoreDesk implements Bulk.Listener {
   /** Begins to listen, and takes up what an earlier run has left on the disk. */
   void start() {
     bulk.listen(this);
-    if (store.mayHoldRecords()) {
+    knowsItsGroups = !store.mayHoldRecords();
+    if (!knowsItsGroups) {
       followRevocations();
       // As a write, it comes before this run's first claim.
       store.write(
           Replicas::claimsByGroup,
-          answer -> answer.match(found -> found.forEach(this::resume), _ -> {}));
+          answer ->
+              answer.match(
+                  found -> {
+                    found.forEach(this::resume);
+                    knowsItsGroups = true;
+                  },
+                  _ -> {}));
     }
   }
 
@@ -94,6 +103,15 @@ final class StoreDesk implements Bulk.Listener {
     this.nowUs = nowUs;
     requests.handle(session, request);
     wake();
+  }
+
+  /** A client that takes kept messages has joined. A disk without any need not be asked. */
+  void onConsumer(Session session, Request.Join join) {
+    session.consume(join);
+    if (!join.consumer().isEmpty() && knowsItsGroups && !outputs.hasRecordsOf(join.group())) {
+      KeptNotice nothingYet = new KeptNotice(null, new KeptNotice.End(Cursor.START));
+      session.tell(new Notice.FromStore(join.group(), nothingYet));
+    }
   }
 
   /** Returns whether a plain send must wait behind its client's puts, and has been taken. */

@@ -215,8 +215,8 @@ public final class Switchboard {
       seat.join(nowUs, session, request.passing());
       // A join that was refused must leave nothing behind.
       session.wantKept(group, request.kept() && seat.holds(session));
-      if (request.kept() && seat.holds(session)) {
-        session.consumeAs(group, request.consumer());
+      if (store != null && request.kept() && seat.holds(session)) {
+        store.onConsumer(session, request);
       }
     }
     tendSoon();

@@ -56,6 +56,10 @@ final class Connection implements Outlet, Lines.Sink {
   private final Respite respite = new Respite();
   private int refusals;
   private boolean inputEnded;
+
+  /** A long log outlasts the linger, for as long as the client reads on. */
+  private boolean listsToTheEnd;
+
   private boolean broken;
   private boolean takesOnlyAcks;
   private boolean blocked;
@@ -277,9 +281,11 @@ final class Connection implements Outlet, Lines.Sink {
       owedBytes = outbox.bytes();
       drain();
     }
+    listsToTheEnd |= inputEnded && session.awaitsAnswers();
     if (readOn) {
       readOn = false;
       stalledAtUs = nowUs + STALL_US;
+      closeByUs = listsToTheEnd ? stalledAtUs : closeByUs;
     }
     return broken
         || nowUs >= closeByUs
@@ -288,6 +294,7 @@ final class Connection implements Outlet, Lines.Sink {
         || (inputEnded
             && outbox.bytes() == 0
             && !session.awaitsOutcomes()
+            && !session.awaitsAnswers()
             && !session.awaitsDisk());
   }
 

@@ -9,6 +9,7 @@ import harrow.protocol.kept.Body;
 import harrow.protocol.kept.Cursor;
 import harrow.protocol.kept.MessageId;
 import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the requests for kept messages from the fields of a line, or throws {@link
@@ -49,10 +50,11 @@ record KeptParser(RequestParser line) {
   }
 
   KeptRequest follow() {
-    return new KeptRequest.Follow(
-        line.group(),
-        ref(),
-        line.field("after") == null ? null : Cursor.parse(line.string("after")));
+    return new KeptRequest.Follow(line.group(), ref(), after());
+  }
+
+  @Nullable Cursor after() {
+    return line.field("after") == null ? null : Cursor.parse(line.string("after"));
   }
 
   KeptRequest receipts() {

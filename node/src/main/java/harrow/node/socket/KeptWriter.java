@@ -30,7 +30,7 @@ final class KeptWriter {
       case KeptNotice.Saved _ -> "saved";
       case KeptNotice.Told(PostReader.Message _) -> notice.ref() == null ? "kept" : "logged";
       case KeptNotice.Told(PostReader.Gap _) -> "gap";
-      case KeptNotice.End _ -> "log_end";
+      case KeptNotice.End _ -> notice.ref() == null ? "kept_through" : "log_end";
       case KeptNotice.LiveOnly _ -> "live_only";
       case KeptNotice.Tallied _ -> "receipts";
       case KeptNotice.Uploaded _ -> "uploaded";

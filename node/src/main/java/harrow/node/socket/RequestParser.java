@@ -157,7 +157,8 @@ public final class RequestParser {
               after(),
               flag("passing"),
               fields.containsKey("kept") ? flag("kept") : !flag("passing"),
-              new KeptParser(this).consumer());
+              new KeptParser(this).consumer(),
+              new KeptParser(this).after());
       case "resign" -> new Request.Resign(group(), fields.containsKey("ref") ? ref() : null);
       case "leave" -> new Request.Leave(group());
       case "put" -> new Request.ForStore(new StoreParser(this).put());

@@ -11,6 +11,7 @@ import harrow.crypto.Identity;
 import harrow.node.clients.Pair.Client;
 import harrow.node.store.InlineStore;
 import harrow.protocol.api.Payload;
+import harrow.protocol.kept.Cursor;
 import harrow.protocol.kept.LivePost;
 import harrow.protocol.kept.MessageId;
 import harrow.protocol.kept.Post;
@@ -79,7 +80,7 @@ class ConsumersTest {
     String[] orders = IntStream.range(0, 12).mapToObj("%-60000d"::formatted).toArray(String[]::new);
     keep(60, orders);
     Client slow = pair.new Client(pair.ana);
-    slow.ask(new Request.Join(GROUP, Optional.empty(), false, true, "sub"));
+    slow.ask(new Request.Join(GROUP, Optional.empty(), false, true, "sub", null));
     pair.runUntil(() -> !textsOf(slow).isEmpty());
     slow.backlogBytes = PageFeed.roomOf(slow.session) + 1;
     Client quick = consumer("sub");
@@ -89,6 +90,22 @@ class ConsumersTest {
     pair.runFor(SECOND);
 
     assertThat(textsOf(slow).size()).isEqualTo(orders.length);
+  }
+
+  @Test
+  void andSoIsTheOneThatComesBackLater() {
+    Cursor reached = lastCursorOf(consumer("sub").leave());
+    Client quick = consumer("sub");
+    for (String text : List.of("one", "two")) {
+      keep(60, text);
+      acknowledge(quick, text);
+      Client back = pair.new Client(pair.ana);
+      back.ask(new Request.Join(GROUP, Optional.empty(), false, true, "sub", reached));
+      pair.runFor(SECOND);
+
+      assertThat(textsOf(back)).containsExactly(text);
+      reached = lastCursorOf(back.leave());
+    }
   }
 
   @Test
@@ -155,7 +172,7 @@ class ConsumersTest {
   }
 
   private Client join(Client client, String consumer) {
-    client.ask(new Request.Join(GROUP, Optional.empty(), false, true, consumer));
+    client.ask(new Request.Join(GROUP, Optional.empty(), false, true, consumer, null));
     pair.runFor(100 * MS);
     return client;
   }
@@ -189,6 +206,12 @@ class ConsumersTest {
     return toldTo(client).stream()
         .map(it -> new String(it.post.body().payload().bytes(), UTF_8))
         .toList();
+  }
+
+  private static Cursor lastCursorOf(Client client) {
+    return ((KeptNotice.End)
+            ((KeptNotice) client.all(Notice.FromStore.class).getLast().notice()).news())
+        .cursor();
   }
 
   private static List<PostReader.Gap> gapsOf(Client client) {

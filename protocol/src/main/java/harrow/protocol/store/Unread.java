@@ -20,11 +20,25 @@ public final class Unread {
   private static final long FLOOR_PAGE_BYTES = 32 << 10;
 
   private final String consumer;
+  private final @Nullable Cursor resumed;
   private final Had had = new Had();
+
+  /** The part of that which a client that has resumed had itself. */
+  private final Had own = new Had();
+
   private @Nullable Cursor floor;
 
   public Unread(String consumer) {
+    this(consumer, null);
+  }
+
+  /**
+   * For a client that has been told all up to a cursor. Beyond that, the consumer's word may be
+   * that of another client under its name, which came back sooner.
+   */
+  public Unread(String consumer, @Nullable Cursor resumed) {
     this.consumer = consumer;
+    this.resumed = resumed;
   }
 
   /**
@@ -43,8 +57,20 @@ public final class Unread {
       floor = loadPlace(notes);
     }
     had.addAll(more);
-    PostReader.Page<Cursor> page = read(kept, after == null ? floor : after, maxBytes, _ -> {});
-    page.entries().removeIf(entry -> entry instanceof PostReader.Message it && had.contains(it));
+    long sharedUpTo = Long.MAX_VALUE;
+    Cursor start = floor;
+    if (resumed != null) {
+      own.addAll(more);
+      sharedUpTo = posts.arrivals.resolve(resumed);
+      start = sharedUpTo < posts.arrivals.resolve(floor) ? resumed : floor;
+    }
+    PostReader.Page<Cursor> page = read(kept, after == null ? start : after, maxBytes, _ -> {});
+    long shared = sharedUpTo;
+    page.entries()
+        .removeIf(entry ->
+            entry instanceof PostReader.Message it
+                && (Objects.requireNonNull(it.cursor()).arrival() > shared ? own : had)
+                    .contains(it));
     return page;
   }
 

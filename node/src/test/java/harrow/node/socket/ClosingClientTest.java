@@ -1,0 +1,92 @@
+package harrow.node.socket;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.crypto.CertificateAuthority;
+import harrow.crypto.Entropy;
+import harrow.node.Alone;
+import harrow.node.clients.Switchboard;
+import harrow.node.store.InlineStore;
+import harrow.protocol.Engine;
+import harrow.protocol.api.Memory;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a client says about kept messages just before it closes is not lost. */
+class ClosingClientTest {
+  private static final String JOIN = "{'op':'join','group':'ops'}";
+
+  @AutoClose private InlineStore store;
+  @AutoClose private Served served;
+  private long nowUs;
+  private String id;
+
+  @BeforeEach
+  void keepAnOrder(@TempDir Path directory) throws IOException {
+    Entropy entropy = Entropy.seeded(1);
+    var identity = CertificateAuthority.create(entropy).issue("ana", List.of("ops"), entropy);
+    var settings = new Engine.Settings(identity, Alone.HERE, "", List.of(), List.of());
+    var node =
+        new Switchboard(
+            events -> new Engine(settings, Memory.EMPTY, entropy, new Alone(events), 0));
+    store = new InlineStore(directory.resolve("store"), identity, () -> nowUs);
+    node.useStore(store, identity.authority(), entropy);
+    node.reloadWith((_, _) -> {});
+    node.stayIn(0, "ops");
+    served = new Served(directory, node);
+    try (SocketChannel sender = served.connect()) {
+      Served.say(
+          sender, JOIN + "\n{'op':'send','group':'ops','ref':'1','keep_s':600,'text':'halt'}");
+      id = heard(sender).split("\"id\":\"", 2)[1].split("\"", 2)[0];
+    }
+  }
+
+  @Test
+  void aLogIsAnsweredAfterTheInputHasEnded() throws IOException {
+    try (SocketChannel pipe = served.connect()) {
+      Served.say(pipe, "{'op':'log','group':'ops'}");
+      pipe.shutdownOutput();
+
+      assertThat(heard(pipe)).containsSubsequence("halt", "log_end");
+      assertThat(pipe.read(ByteBuffer.allocate(1))).isEqualTo(-1);
+    }
+  }
+
+  @Test
+  void anAckCountsAlthoughAWriteToItsClientHasFailedFirst() throws IOException {
+    try (SocketChannel first = served.connect()) {
+      Served.say(first, JOIN);
+      assertThat(heard(first)).contains("halt");
+      // The node reads nothing behind a reload until it has answered that.
+      Served.say(
+          first, "{'op':'status'}\n{'op':'reload'}\n{'op':'ack','group':'ops','id':'" + id + "'}");
+    }
+    run();
+
+    try (SocketChannel second = served.connect()) {
+      Served.say(second, JOIN);
+      assertThat(heard(second)).contains("view").doesNotContain("halt");
+    }
+  }
+
+  private void run() throws IOException {
+    for (int cycle = 0; cycle < 400; cycle++, nowUs += 10_000) {
+      served.cycle(nowUs);
+    }
+  }
+
+  private String heard(SocketChannel client) throws IOException {
+    run();
+    ByteBuffer bytes = ByteBuffer.allocate(64 << 10);
+    client.read(bytes);
+    return UTF_8.decode(bytes.flip()).toString();
+  }
+}
