@@ -21,6 +21,7 @@ import io.netty.handler.flush.FlushConsolidationHandler;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
@@ -32,6 +33,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -73,13 +75,15 @@ public final class Bridge implements AutoCloseable {
    *
    * @param state the directory in which sessions outlast the bridge, if they are to
    * @param keep how long publications of QoS 1 are kept for devices that are away, if at all
+   * @param welcome whether a connection may go on to its password, by its local and remote address
    */
   public record Settings(
       InetSocketAddress listen,
       Access access,
       LocalTopics local,
       Optional<Path> state,
-      Optional<Duration> keep) {}
+      Optional<Duration> keep,
+      BiPredicate<SocketAddress, SocketAddress> welcome) {}
 
   private Bridge(EventLoopGroup loop, Path socket, Settings settings, Consumer<String> log)
       throws IOException {
@@ -115,7 +119,13 @@ public final class Bridge implements AutoCloseable {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    admit(channel);
+                    if (settings.welcome().test(channel.localAddress(), channel.remoteAddress())) {
+                      admit(channel);
+                    } else {
+                      turnAway(
+                          channel,
+                          "its user may not open the node's socket, or it has closed already: see --password-file and --allow-anonymous");
+                    }
                   }
                 })
             .bind(settings.listen())
@@ -182,8 +192,7 @@ public final class Bridge implements AutoCloseable {
 
   private void admit(Channel channel) {
     if (channels.size() >= mostConnections) {
-      broker.log("refused " + channel.remoteAddress() + ": no more fit within `ulimit -n`");
-      var _ = channel.close();
+      turnAway(channel, "no more fit within `ulimit -n`");
       return;
     }
     channels.add(channel);
@@ -191,6 +200,11 @@ public final class Bridge implements AutoCloseable {
     access.tls().ifPresent(tls -> channel.pipeline().addLast(tls.handler(channel)));
     channel.pipeline().addLast(new FlushConsolidationHandler(MOST_UNFLUSHED, true));
     serve(channel.pipeline(), broker, () -> access.passwords());
+  }
+
+  private void turnAway(Channel channel, String why) {
+    broker.log("refused " + channel.remoteAddress() + ": " + why);
+    var _ = channel.close();
   }
 
   static void serve(ChannelPipeline pipeline, Broker broker, Supplier<Passwords> passwords) {

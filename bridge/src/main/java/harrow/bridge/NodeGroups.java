@@ -96,7 +96,7 @@ final class NodeGroups implements Groups {
     Duration time = Collections.min(List.of(keep.get(), expiry.orElse(keep.get())));
     return client
         .keeping()
-        .trySend(send, time)
+        .trySend(send.view().map(send::liveOnlyInView).orElse(send), time)
         .thenCompose(answer -> {
           loop.execute(saved);
           return answer.outcome();

@@ -94,7 +94,12 @@ class BridgeTest {
     var listen = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     var settings =
         new Bridge.Settings(
-            listen, Access.OPEN, new LocalTopics(List.of()), Optional.empty(), Optional.empty());
+            listen,
+            Access.OPEN,
+            new LocalTopics(List.of()),
+            Optional.empty(),
+            Optional.empty(),
+            (_, _) -> true);
     var starting = new FutureTask<>(() -> Bridge.start(path, settings, _ -> {}));
     Thread.ofPlatform().start(starting);
     return starting;

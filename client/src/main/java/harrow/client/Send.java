@@ -80,7 +80,15 @@ public record Send(
     return new Send(group, payload, hold, minMembers, resends, priority, view, dateMs);
   }
 
-  /** Returns this send, refused unless it goes out in the view with this id. */
+  /**
+   * Returns this send, to be kept only if it is saved in the view with this id. Its live copy goes
+   * out in no other, but those who are away read it later all the same.
+   */
+  public Send liveOnlyInView(String id) {
+    return onlyInView("live:" + id);
+  }
+
+  /** Returns this send, refused unless it goes out in the view with this id. It cannot be kept. */
   public Send onlyInView(String id) {
     return new Send(group, payload, hold, minMembers, resends, priority, Optional.of(id), dateMs);
   }

@@ -136,7 +136,8 @@ public final class TextFiles {
     }
   }
 
-  private static void createDirectories(Path directory) throws IOException {
+  /** Makes a directory and those above it, so that they outlast a power cut. */
+  public static void createDirectories(Path directory) throws IOException {
     Path parent = directory.getParent();
     if (parent != null && !Files.isDirectory(directory)) {
       createDirectories(parent);

@@ -47,11 +47,16 @@ public final class Node {
    * @throws IllegalStateException if an invariant broke, after which nothing more was sent
    */
   public static void run(Settings settings, Log log) throws IOException {
-    warmUp();
+    try (Termination termination = Termination.install()) {
+      warmUp();
+      run(settings, log, termination);
+    }
+  }
+
+  private static void run(Settings settings, Log log, Termination termination) throws IOException {
     Clock clock = new Clock();
     CompletableFuture<Loop> running = new CompletableFuture<>();
-    try (Termination termination = new Termination();
-        StateDirectory state =
+    try (StateDirectory state =
             StateDirectory.open(settings.state(), log::warn)
                 .withSpareIn(settings.spares().toArray(Path[]::new));
         Selector selector = Selector.open();

@@ -2,6 +2,7 @@ package harrow.node;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Makes SIGTERM and SIGINT wait while the node leaves its groups, and then exit with 0. */
 final class Termination implements AutoCloseable {
@@ -12,16 +13,29 @@ final class Termination implements AutoCloseable {
   private boolean succeeded;
   private volatile boolean prolonged;
 
-  void onSignal(Runnable stop) {
-    Runnable hook =
-        () -> {
-          stop.run();
-          if (awaitEnd()) {
-            // Otherwise the JVM reports death by the signal.
-            Runtime.getRuntime().halt(0);
-          }
-        };
-    Runtime.getRuntime().addShutdownHook(new Thread(hook, "termination"));
+  private @Nullable Runnable stop;
+
+  private Termination() {}
+
+  static Termination install() {
+    Termination termination = new Termination();
+    Runtime.getRuntime().addShutdownHook(new Thread(termination::onExit, "termination"));
+    return termination;
+  }
+
+  /** The node is about to send its first packet. Until now it has had nothing to leave. */
+  synchronized void onSignal(Runnable leave) {
+    stop = leave;
+  }
+
+  /** It halts, since the JVM would otherwise report death by the signal. */
+  private synchronized void onExit() {
+    if (stop != null) {
+      stop.run();
+    }
+    if (stop == null ? !ended.isDone() : awaitEnd()) {
+      Runtime.getRuntime().halt(0);
+    }
   }
 
   private boolean awaitEnd() {

@@ -67,7 +67,7 @@ public final class Page implements Site, AutoCloseable {
       throws IOException {
     this.settings = settings;
     this.thread = thread;
-    readers = new Readers(settings.door(), thread);
+    readers = new Readers(thread);
     feed = new Feed(readers::wake);
     desk = new Desk(settings.socket(), settings.groups(), settings.keep(), feed, thread, log);
     downloads = new Downloads(desk, thread);
@@ -81,6 +81,11 @@ public final class Page implements Site, AutoCloseable {
     return on(thread, () -> new Page(settings, thread, log));
   }
 
+  /** Where its node is. */
+  public Path socket() {
+    return settings.socket();
+  }
+
   @Override
   public Route route(String path, HttpRequest head) throws Refusal {
     if (!head.method().equals(HttpMethod.POST)) {
@@ -88,12 +93,14 @@ public final class Page implements Site, AutoCloseable {
     }
     String token = head.headers().get("authorization", "").replaceFirst("^Bearer ", "");
     Person person = admit(token);
+    Permit permit = () -> admit(token);
     return switch (path) {
-      case "/api/feed" -> new Route(MOST_SMALL_BYTES, asked -> follow(asked, person, token));
-      case "/api/join" -> new Route(MOST_SMALL_BYTES, explained(asked -> join(asked, person)));
-      // A body can take long enough for its token to be withdrawn.
-      case "/api/say" -> new Route(MOST_LINE_BYTES, explained(asked -> say(asked, admit(token))));
-      case "/api/file" -> new Route(MOST_SMALL_BYTES, explained(asked -> give(asked, person)));
+      case "/api/feed" -> new Route(MOST_SMALL_BYTES, permit, asked -> follow(asked, person));
+      case "/api/join" ->
+          new Route(MOST_SMALL_BYTES, permit, explained(asked -> join(asked, person)));
+      case "/api/say" -> new Route(MOST_LINE_BYTES, permit, explained(asked -> say(asked, person)));
+      case "/api/file" ->
+          new Route(MOST_SMALL_BYTES, permit, explained(asked -> give(asked, person)));
       default -> assets.route(path, head);
     };
   }
@@ -124,11 +131,11 @@ public final class Page implements Site, AutoCloseable {
     }
   }
 
-  private void follow(Exchange exchange, Person person, String token) throws Refusal {
+  private void follow(Exchange exchange, Person person) throws Refusal {
     Position position = parse(exchange, Position.class);
     long after = position.run().equals(feed.run()) ? position.after() : 0;
     Channel channel = exchange.stream("application/x-ndjson");
-    Reader reader = new Reader(person, token, channel, feed, after);
+    Reader reader = new Reader(person, exchange, channel, feed, after);
     readers.add(reader);
     reader.greet(
         JSON.createObjectNode()

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import harrow.web.http.Exchange;
 import harrow.web.people.Person;
 import harrow.web.talk.Feed;
 import io.netty.buffer.Unpooled;
@@ -16,16 +17,16 @@ final class Reader {
   private static final int BATCH_BYTES = 32 << 10;
 
   final Person person;
-  final String token;
   final Channel channel;
 
+  private final Exchange exchange;
   private final Feed feed;
   private long revision;
   private boolean writing;
 
-  Reader(Person person, String token, Channel channel, Feed feed, long revision) {
+  Reader(Person person, Exchange exchange, Channel channel, Feed feed, long revision) {
     this.person = person;
-    this.token = token;
+    this.exchange = exchange;
     this.channel = channel;
     this.feed = feed;
     this.revision = revision;
@@ -37,7 +38,7 @@ final class Reader {
 
   /** Sends what is new. {@code live} ends it, and tells the page that what it shows is current. */
   void pump(boolean evenIfNothing) {
-    if (writing || (revision == feed.revision() && !evenIfNothing)) {
+    if (writing || (revision == feed.revision() && !evenIfNothing) || !exchange.confirmPermit()) {
       return;
     }
     ByteArrayOutputStream batch = new ByteArrayOutputStream();

@@ -2,15 +2,11 @@ package harrow.web;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.io.IOException;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ScheduledExecutorService;
 
-/**
- * All open pages. It wakes them for news, shows them that it is alive, and puts out the withdrawn.
- */
+/** All open pages. It wakes them for news, and shows them that it is alive. */
 final class Readers {
   /** News goes at once. What follows it within this time shares one write to each phone. */
   private static final int REST_MS = 100;
@@ -18,26 +14,21 @@ final class Readers {
   /** A page that has missed a few beats stops showing the group as heard: see page/link.js. */
   private static final int BEAT_MS = 2000;
 
-  private static final int CHECK_MS = 1000;
-
   /** Overflow closes that person's oldest, which is most likely one that a sleeping phone left. */
   private static final int MOST_EACH = 8;
 
   private final List<Reader> all = new CopyOnWriteArrayList<>();
-  private final Door door;
   private final ScheduledExecutorService thread;
   private boolean hasNews;
   private boolean isTelling;
 
-  Readers(Door door, ScheduledExecutorService thread) {
-    this.door = door;
+  Readers(ScheduledExecutorService thread) {
     this.thread = thread;
   }
 
   void start() {
     Runnable beat = () -> all.forEach(reader -> reader.pump(true));
     var _ = thread.scheduleWithFixedDelay(beat, BEAT_MS, BEAT_MS, MILLISECONDS);
-    var _ = thread.scheduleWithFixedDelay(this::check, CHECK_MS, CHECK_MS, MILLISECONDS);
   }
 
   void add(Reader reader) {
@@ -67,18 +58,6 @@ final class Readers {
       hasNews = false;
       all.forEach(reader -> reader.pump(false));
       var _ = thread.schedule(this::tell, REST_MS, MILLISECONDS);
-    }
-  }
-
-  private void check() {
-    all.stream().filter(reader -> !isWelcome(reader)).forEach(this::drop);
-  }
-
-  private boolean isWelcome(Reader reader) {
-    try {
-      return door.holder(reader.token).equals(Optional.of(reader.person));
-    } catch (IOException unreadable) {
-      return false;
     }
   }
 

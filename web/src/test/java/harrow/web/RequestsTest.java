@@ -75,6 +75,30 @@ class RequestsTest {
   }
 
   @Test
+  void aRequestThatEndsAfterTheWithdrawalGetsNothing() throws IOException {
+    String request = post("feed", maria, FROM_THE_START);
+    Scanner late = ask(request.substring(0, request.length() - 1));
+    Socket socket = sockets.getLast();
+    // The server's one thread has read that head by the time it has answered this.
+    answer(get("/"));
+    invitations.withdraw("María");
+    node.deliver("ben", true, "secret");
+    socket.getOutputStream().write('}');
+
+    assertThat(late.nextLine()).startsWith("HTTP/1.1 401");
+    assertThat(feed.findWithinHorizon("secret", 0)).isNull();
+  }
+
+  @Test
+  void aRequestThatNeverEndsIsRefusedAtTheWithdrawal() throws IOException {
+    Scanner stalled = ask(post("join", maria, "{}").replace("{}", "{"));
+    answer(get("/"));
+    invitations.withdraw("María");
+
+    assertThat(stalled.findInLine("HTTP/1.1 401")).isNotNull();
+  }
+
+  @Test
   void aPersonInvitedToOneGroupLearnsNothingOfAnother() throws IOException {
     node.deliver("ben", true, "secret");
     feed.findWithinHorizon("secret", 0);

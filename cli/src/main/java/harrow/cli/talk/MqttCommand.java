@@ -5,6 +5,7 @@ import harrow.bridge.Bridge;
 import harrow.bridge.LocalTopics;
 import harrow.bridge.Passwords;
 import harrow.cli.front.Lifetime;
+import harrow.cli.front.LocalUsers;
 import harrow.cli.front.NodeOption;
 import harrow.cli.front.Serving;
 import harrow.cli.front.TlsOptions;
@@ -58,7 +59,7 @@ public final class MqttCommand implements Callable<Integer> {
   // strangers out. See journal/bugs/B46-any-password.md.
   @Option(
       names = "--allow-anonymous",
-      description = "Let anyone in without a password, even beyond loopback.")
+      description = "Let anyone in without a password: other users, and other machines too.")
   private boolean anonymous;
 
   @Option(
@@ -98,13 +99,8 @@ public final class MqttCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     InetSocketAddress address = Serving.address(listen, "127.0.0.1:1883");
-    var settings =
-        new Bridge.Settings(
-            address,
-            access(address),
-            new LocalTopics(local),
-            Optional.ofNullable(state),
-            Optional.ofNullable(keep));
+    Access access = access(address);
+    LocalTopics topics = new LocalTopics(local);
     Spool log = new Spool(System.err);
     CompletableFuture<Bridge> started = new CompletableFuture<>();
     Signal.handle(
@@ -112,8 +108,7 @@ public final class MqttCommand implements Callable<Integer> {
         _ -> {
           var _ = started.thenAccept(bridge -> reload(bridge, address, log));
         });
-    try (Bridge bridge =
-        Serving.awaitNode(() -> Bridge.start(node.socket(), settings, log::println), log)) {
+    try (Bridge bridge = Serving.awaitNode(() -> start(address, access, topics, log), log)) {
       Runtime.getRuntime().addShutdownHook(new Thread(() -> finish(bridge, log), "termination"));
       started.complete(bridge);
       bridge.join(groups);
@@ -126,6 +121,22 @@ public final class MqttCommand implements Callable<Integer> {
     } finally {
       log.drain();
     }
+  }
+
+  private Bridge start(InetSocketAddress address, Access access, LocalTopics topics, Spool log)
+      throws IOException {
+    Path socket = node.socket();
+    LocalUsers users = new LocalUsers(socket);
+    boolean anyUser = anonymous || passwordFile != null;
+    var settings =
+        new Bridge.Settings(
+            address,
+            access,
+            topics,
+            Optional.ofNullable(state),
+            Optional.ofNullable(keep),
+            (server, client) -> anyUser || users.admit(server, client));
+    return Bridge.start(socket, settings, log::println);
   }
 
   private void warnOfExposure(Spool log) {

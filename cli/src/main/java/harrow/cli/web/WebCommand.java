@@ -2,6 +2,7 @@ package harrow.cli.web;
 
 import harrow.bridge.Tls;
 import harrow.cli.front.Lifetime;
+import harrow.cli.front.LocalUsers;
 import harrow.cli.front.NodeOption;
 import harrow.cli.front.Serving;
 import harrow.cli.front.TlsOptions;
@@ -33,7 +34,7 @@ import picocli.CommandLine.ScopeType;
     name = "web",
     header = "Serve a page on which people read and write from a browser or a phone.",
     description = {
-      "On loopback, whoever can open the page speaks as this node.",
+      "On loopback it serves the users who may open the node's socket, and they speak as this node.",
       "On any other address, or with --tls-cert, it serves only TLS, and only to those who are invited. Given no certificate, it makes its own."
     },
     footerHeading = "%nExample:%n",
@@ -87,7 +88,13 @@ public final class WebCommand implements Callable<Integer> {
       Door door = tls.isPresent() ? new Invitations(state)::holder : Door.OPEN;
       Page page =
           Serving.awaitNode(() -> Page.open(settings(door), server.thread(), log::println), log);
-      int port = server.listen(address, tls.map(given -> given::handler), page);
+      LocalUsers users = new LocalUsers(page.socket());
+      int port =
+          server.listen(
+              address,
+              tls.map(given -> given::handler),
+              page,
+              (local, remote) -> tls.isPresent() || users.admit(local, remote));
       String url = PageAddress.of(address.getAddress(), port, tls.isPresent());
       if (tls.isPresent()) {
         PageAddress.save(state, url);

@@ -1,7 +1,12 @@
 package harrow.cli.field;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -46,6 +51,37 @@ class WebCommandIT {
               .out();
       assertThat(web.err()).contains("fingerprint is " + seen);
       assertThat(ana.start("harrow web --listen 127.0.0.1:7443").complaint()).contains("in use");
+    }
+  }
+
+  @Test
+  void anInvitationWaitsForOneThatIsBeingMade(@TempDir Path dir) throws IOException {
+    Path lock = Files.createDirectories(dir.resolve("state/harrow-web")).resolve("people.lock");
+    try (Field field = new Field(dir)) {
+      Job second;
+      try (FileChannel first = FileChannel.open(lock, CREATE, WRITE)) {
+        first.lock();
+        second = field.ana.start("harrow web invite Maria --url https://camp:7443");
+        String waits =
+            "grep -q -e '->.*:" + Files.getAttribute(lock, "unix:ino") + " ' /proc/locks";
+        field.ana.run("until " + waits + "; do sleep 0.1; done");
+        assertThat(field.ana.run("harrow web people").out()).doesNotContain("Maria");
+      }
+      second.succeeds();
+    }
+  }
+
+  @Test
+  void itFindsItsFilesUnderAFolderWhoseNameEndsInABang(@TempDir Path dir) {
+    try (Field field = new Field(dir)) {
+      var ana = field.ana;
+      ana.run("harrow ca init ca && harrow ca issue ca --groups ops --out keys ana");
+      ana.startNode();
+      ana.run("cp -rH '" + Field.ROOT + "/target/images/current' 'new!'");
+      ana.start("'new!/bin/harrow' web").shows("The page is at");
+      ana.start(
+              "printf 'GET / HTTP/1.0\\r\\nHost: localhost\\r\\n\\r\\n' | socat -,ignoreeof TCP:127.0.0.1:7480")
+          .shows("200 OK");
     }
   }
 }

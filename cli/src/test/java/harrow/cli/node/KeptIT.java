@@ -72,6 +72,19 @@ class KeptIT {
   }
 
   @Test
+  void aSendForOneViewIsNotKeptUnlessOnlyItsLiveCopyIsMeant() throws Exception {
+    try (Line sender = ana.connect().join()) {
+      String view = sender.awaitMembers(2).path("view").asText();
+      String send = "{'op':'send','group':'ops','ref':'1','keep_s':60,'text':'go','view':'%s'}";
+
+      assertThat(sender.say(send.formatted(view)).await("outcome").toString())
+          .contains("refused", "cannot be for one view");
+      assertThat(sender.say(send.formatted("live:" + view)).await("outcome").toString())
+          .contains("stable");
+    }
+  }
+
+  @Test
   void aPlainClientGetsItLiveOrLateAndOnlyOnce() throws Exception {
     String text = "x".repeat(Payload.MAX_BYTES);
     JsonNode saved;

@@ -12,6 +12,7 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Base64;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -38,6 +39,25 @@ class LifecycleIT {
       line.awaitMembers(1);
 
       assertThat(line.status().get("peers")).isEmpty();
+    }
+  }
+
+  @Test
+  void aStopThatComesDuringTheStartExitsWith0() throws Exception {
+    Device ana = machine.device("ana").with("peer", "hq.example");
+    Path hosts = ana.home.resolve("hosts");
+    machine.run("", "mkfifo", hosts.toString());
+    String[] command =
+        Stream.concat(
+                Stream.of("env", "JAVA_TOOL_OPTIONS=-Djdk.net.hosts.file=" + hosts),
+                Stream.of(ana.command()))
+            .toArray(String[]::new);
+    Process node = machine.start(ana.home.resolve("log"), command);
+
+    // This returns once the node looks its peer up, for which it waits a second.
+    try (var _ = Files.newOutputStream(hosts)) {
+      node.destroy();
+      assertThat(node.waitFor()).isZero();
     }
   }
 

@@ -2,13 +2,12 @@ package harrow.lab.picture;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import harrow.crypto.Resources;
 import harrow.lab.report.Report;
 import harrow.lab.report.Timeline;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Objects;
 
 /** Writes report.html. */
 public final class Picture {
@@ -67,8 +66,6 @@ public final class Picture {
   }
 
   private static String style() throws IOException {
-    try (InputStream css = Picture.class.getResourceAsStream("report.css")) {
-      return new String(Objects.requireNonNull(css).readAllBytes(), UTF_8);
-    }
+    return new String(Resources.read(Picture.class, "report.css").orElseThrow(), UTF_8);
   }
 }

@@ -38,6 +38,9 @@ final class KeptSends {
 
   private static final long LOOK_US = 50 * MS;
 
+  /** Before a view's id, it ties only the live copy to that view, and promises no privacy. */
+  private static final String LIVE = "live:";
+
   /** The view is empty unless a device that belongs was in it, besides this one. */
   private record Live(MessageId id, String sharedView) {}
 
@@ -76,6 +79,9 @@ final class KeptSends {
       /** What is on the disk can no longer be refused, so all that may refuse it comes first. */
       @Override
       public @Nullable String obstacle() {
+        if (isForOneViewAlone()) {
+          return null;
+        }
         if (!(desk.openView(group) instanceof Event.View open)) {
           return "the group had a view";
         }
@@ -85,11 +91,23 @@ final class KeptSends {
       }
 
       private boolean isForAnother(Event.View open) {
-        return !asked.view().isEmpty() && !asked.view().equals(open.view());
+        return !asked.view().isEmpty() && !asked.view().equals(LIVE + open.view());
+      }
+
+      private boolean isForOneViewAlone() {
+        return !asked.view().isEmpty() && !asked.view().startsWith(LIVE);
       }
 
       @Override
       public void start(Consumer<Store.Answer<LivePost>> done) {
+        if (isForOneViewAlone()) {
+          done.accept(
+              new Store.Answer<>(
+                  null,
+                  "a kept message is for all who belong, so it cannot be for one view",
+                  true));
+          return;
+        }
         Event.View open = Objects.requireNonNull(desk.openView(group));
         if (isForAnother(open)) {
           done.accept(

@@ -1,6 +1,6 @@
 package harrow.protocol.api;
 
-import java.util.Map;
+import harrow.crypto.Credential;
 
 /**
  * The only members to whom a kept message may go out live, should it be held beyond the view in
@@ -10,9 +10,18 @@ import java.util.Map;
  * @param belonging who then belonged, and who was present
  */
 public record Readers(String view, Belonging belonging) {
-  /** Whether a member of a later view is among them, given whether it now says that it belongs. */
-  public boolean include(String device, boolean belongs) {
-    Map<String, Integer> recipients = belonging.generations();
-    return recipients.containsKey(device) ? belongs : belonging.present().containsKey(device);
+  /**
+   * Whether a member of a later view is among them, given whether it now says that it belongs.
+   * Another credential of a name may be another device's, so that is left to the store (H2).
+   */
+  public boolean include(String device, int generation, boolean belongs) {
+    boolean wasPresent =
+        belonging.present().get(device) instanceof Belonging.Present present
+            && (present.generation() == generation
+                || (present.credential() instanceof Credential held
+                    && held.generation() == generation));
+    return belonging.generations().get(device) instanceof Integer listed
+        ? belongs && (wasPresent || listed == generation)
+        : wasPresent;
   }
 }

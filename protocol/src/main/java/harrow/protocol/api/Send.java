@@ -62,7 +62,9 @@ public record Send(
     return new Send(token, client, payload, otherMs, minMembers, priority, view, dateMs, readers);
   }
 
+  /** If it is tied to a view, that is the one in which it was saved. */
   public Send onlyFor(Readers those) {
-    return new Send(token, client, payload, holdMs, minMembers, priority, view, dateMs, those);
+    String only = view.isEmpty() ? "" : those.view();
+    return new Send(token, client, payload, holdMs, minMembers, priority, only, dateMs, those);
   }
 }

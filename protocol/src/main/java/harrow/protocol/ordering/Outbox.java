@@ -209,7 +209,8 @@ public final class Outbox {
     return !(send.readers() instanceof Readers readers)
         || readers.view().equals(open.label())
         || open.roster().members().stream()
-            .allMatch(member -> readers.include(member.name(), member.belongs()));
+            .allMatch(
+                member -> readers.include(member.name(), member.generation(), member.belongs()));
   }
 
   /**

@@ -3,10 +3,10 @@ package harrow.web.http;
 import static io.netty.handler.codec.http.HttpResponseStatus.NOT_FOUND;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 
+import harrow.crypto.Resources;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.Map;
@@ -41,8 +41,8 @@ public final class Assets implements Site {
   }
 
   private byte @Nullable [] load(String name) {
-    try (InputStream in = neighbour.getResourceAsStream("page" + name)) {
-      return in == null ? null : in.readAllBytes();
+    try {
+      return Resources.read(neighbour, "page" + name).orElse(null);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -22,9 +22,12 @@ public final class Exchange {
   private final Channel channel;
   private final byte[] body;
   private final boolean keepAlive;
+  private final Site.Permit permit;
   private final Runnable afterwards;
 
-  Exchange(Channel channel, byte[] body, boolean keepAlive, Runnable afterwards) {
+  Exchange(
+      Channel channel, byte[] body, boolean keepAlive, Site.Permit permit, Runnable afterwards) {
+    this.permit = permit;
     this.keepAlive = keepAlive;
     this.channel = channel;
     this.body = body;
@@ -37,10 +40,22 @@ public final class Exchange {
         channel,
         body,
         keepAlive,
+        permit,
         () -> {
           afterwards.run();
           more.run();
         });
+  }
+
+  /** Whether the asker may still be told anything. If not, this closes the connection. */
+  public boolean confirmPermit() {
+    try {
+      permit.check();
+      return true;
+    } catch (Refusal ended) {
+      var _ = channel.close();
+      return false;
+    }
   }
 
   public byte[] body() {
@@ -52,6 +67,10 @@ public final class Exchange {
   }
 
   public void reply(HttpResponseStatus status, String type, byte[] content) {
+    if (!confirmPermit()) {
+      afterwards.run();
+      return;
+    }
     HttpResponse response =
         new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(content));
     HttpUtil.setContentLength(response, content.length);

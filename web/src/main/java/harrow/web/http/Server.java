@@ -12,15 +12,18 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -30,6 +33,14 @@ public final class Server implements AutoCloseable {
   static final int MOST_CONNECTIONS = 512;
 
   private static final int IDLE_S = 60;
+  private static final int REVIEW_S = 1;
+
+  private static final Site FOR_STRANGERS =
+      (_, _) -> {
+        throw new Refusal(
+            HttpResponseStatus.FORBIDDEN,
+            "this page is only for the users who may open the node's socket");
+      };
 
   private final EventLoopGroup loop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
   private final Map<Channel, Visit> visits = new LinkedHashMap<>();
@@ -38,6 +49,8 @@ public final class Server implements AutoCloseable {
   /** The log must never wait. */
   public Server(Consumer<String> log) {
     this.log = log;
+    Runnable review = () -> Map.copyOf(visits).forEach((channel, visit) -> visit.review(channel));
+    var _ = loop.scheduleWithFixedDelay(review, REVIEW_S, REVIEW_S, SECONDS);
   }
 
   /** The thread on which the site is called. */
@@ -49,6 +62,16 @@ public final class Server implements AutoCloseable {
   public int listen(
       InetSocketAddress address, Optional<Function<Channel, SslHandler>> tls, Site site)
       throws IOException {
+    return listen(address, tls, site, (_, _) -> true);
+  }
+
+  /** The same for only those connections that are welcome, by their local and remote addresses. */
+  public int listen(
+      InetSocketAddress address,
+      Optional<Function<Channel, SslHandler>> tls,
+      Site site,
+      BiPredicate<SocketAddress, SocketAddress> welcome)
+      throws IOException {
     ChannelFuture bound =
         new ServerBootstrap()
             .group(loop)
@@ -58,7 +81,8 @@ public final class Server implements AutoCloseable {
                   @Override
                   protected void initChannel(Channel channel) {
                     tls.ifPresent(handler -> channel.pipeline().addLast(handler.apply(channel)));
-                    admit(channel, new Visit(site, tls.isPresent(), log));
+                    boolean known = welcome.test(channel.localAddress(), channel.remoteAddress());
+                    admit(channel, new Visit(known ? site : FOR_STRANGERS, tls.isPresent(), log));
                   }
                 })
             .bind(address)

@@ -9,11 +9,18 @@ public interface Site {
     void handle(Exchange exchange) throws Refusal;
   }
 
-  /** A handler, and the largest body that it takes. */
-  record Route(int mostBodyBytes, Handler handler) {
-    /** A route for requests without a body. */
+  /** The right by which a request was let in. It may end while the request or its answer lasts. */
+  interface Permit {
+    Permit ANYBODY = () -> {};
+
+    void check() throws Refusal;
+  }
+
+  /** A handler, the largest body that it takes, and what must hold for as long as it is served. */
+  record Route(int mostBodyBytes, Permit permit, Handler handler) {
+    /** A route for anybody's requests without a body. */
     public Route(Handler handler) {
-      this(0, handler);
+      this(0, Permit.ANYBODY, handler);
     }
   }
 

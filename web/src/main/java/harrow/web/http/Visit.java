@@ -31,6 +31,7 @@ final class Visit extends SimpleChannelInboundHandler<HttpObject> {
   private final Consumer<String> log;
   private ByteArrayOutputStream body = new ByteArrayOutputStream();
   private Site.@Nullable Route route;
+  private @Nullable Exchange answering;
   private boolean keepAlive;
   private boolean refused;
 
@@ -53,14 +54,31 @@ final class Visit extends SimpleChannelInboundHandler<HttpObject> {
         take(channel, part);
       }
     } catch (Refusal refusal) {
-      refused = true;
-      Runnable linger =
-          () -> {
-            var _ = channel.eventLoop().schedule(() -> channel.close(), LINGER_S, SECONDS);
-          };
-      new Exchange(channel, new byte[0], false, linger)
-          .reply(refusal.status(), String.valueOf(refusal.getMessage()));
+      refuse(channel, refusal);
     }
+  }
+
+  /** Ends a request, or the answer to it, whose permit has ended since it began. */
+  void review(Channel channel) {
+    try {
+      if (answering != null) {
+        answering.confirmPermit();
+      } else if (route != null && !refused) {
+        route.permit().check();
+      }
+    } catch (Refusal refusal) {
+      refuse(channel, refusal);
+    }
+  }
+
+  private void refuse(Channel channel, Refusal refusal) {
+    refused = true;
+    Runnable linger =
+        () -> {
+          var _ = channel.eventLoop().schedule(() -> channel.close(), LINGER_S, SECONDS);
+        };
+    new Exchange(channel, new byte[0], false, Site.Permit.ANYBODY, linger)
+        .reply(refusal.status(), String.valueOf(refusal.getMessage()));
   }
 
   private void take(Channel channel, HttpObject part) throws Refusal {
@@ -85,13 +103,17 @@ final class Visit extends SimpleChannelInboundHandler<HttpObject> {
       if (content instanceof LastHttpContent) {
         byte[] whole = body.toByteArray();
         body = new ByteArrayOutputStream();
-        accepted.handler().handle(new Exchange(channel, whole, keepAlive, () -> answered(channel)));
+        accepted.permit().check();
+        answering =
+            new Exchange(channel, whole, keepAlive, accepted.permit(), () -> answered(channel));
+        accepted.handler().handle(answering);
       }
     }
   }
 
   private void answered(Channel channel) {
     route = null;
+    answering = null;
     if (!keepAlive) {
       var _ = channel.close();
     }

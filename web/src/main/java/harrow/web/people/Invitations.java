@@ -10,9 +10,12 @@ import harrow.crypto.DirectorySync;
 import harrow.crypto.Names;
 import harrow.crypto.TextFiles;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
@@ -23,6 +26,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * The people who have been given a token. Each has a file, named by the token's hash, so the disk
@@ -52,19 +56,42 @@ public final class Invitations {
     byte[] random = new byte[TOKEN_BYTES];
     new SecureRandom().nextBytes(random);
     String token = Base64.getUrlEncoder().encodeToString(random);
-    List<Path> earlier = filesOf(name);
-    TextFiles.writePrivate(file(token), JSON.writeValueAsString(new Saved(VERSION, name, groups)));
-    delete(earlier);
+    try (var _ = lock()) {
+      List<Path> earlier = filesOf(name);
+      // In this order, a command that is killed leaves no link that should have ended.
+      delete(earlier);
+      TextFiles.writePrivate(
+          file(token), JSON.writeValueAsString(new Saved(VERSION, name, groups)));
+    }
     return token;
   }
 
   public void withdraw(String typedName) throws IOException {
     String name = Person.checkName(typedName);
-    List<Path> files = filesOf(name);
-    if (files.isEmpty()) {
-      throw new IOException("nobody called " + name + " is invited in " + directory);
+    try (var _ = lock()) {
+      List<Path> files = filesOf(name);
+      if (files.isEmpty()) {
+        throw new IOException("nobody called " + name + " is invited in " + directory);
+      }
+      delete(files);
     }
-    delete(files);
+  }
+
+  /** Commands take turns, or each would miss the other's token. */
+  private FileChannel lock() throws IOException {
+    TextFiles.createDirectories(directory);
+    FileChannel file =
+        FileChannel.open(
+            directory.resolveSibling("people.lock"),
+            Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE),
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    try {
+      file.lock();
+      return file;
+    } catch (IOException e) {
+      file.close();
+      throw e;
+    }
   }
 
   public List<Person> everyone() throws IOException {
