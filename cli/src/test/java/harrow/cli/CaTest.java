@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** In these command lines, {@code ~} is a directory of the test's own. */
 class CaTest {
@@ -266,6 +267,100 @@ class CaTest {
     assertThatThrownBy(() -> running.widenedBy(narrower)).hasMessageContaining("would lose them");
     assertThatThrownBy(() -> running.widenedBy(anothers))
         .hasMessageContaining("another name or key");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOldCopyRevokesAndOutranksWhatItNeverSaw(boolean overTheOriginal) throws Exception {
+    copy("ca", "backup");
+    succeed("revoke ~/ca ben --out ~/first");
+    succeed("issue ~/ca --groups ops --out ~/stolen ben");
+    succeed("grant ~/ca --groups boats ~/keys/ana");
+    succeed("grant ~/ca --groups trucks ~/keys/ana");
+    String restored = overTheOriginal ? "ca" : "spare";
+    copy("backup", restored);
+
+    succeed("revoke ~/" + restored + " ben --out ~");
+    succeed("issue ~/" + restored + " --groups ops --out ~/new ben");
+    run("issue ~/" + restored + " --groups ops --out ~/new ana");
+
+    assertThat(revocationOfBen().covers(identity("stolen/ben").credential())).isTrue();
+    assertThat(revocationOfBen().covers(identity("new/ben").credential())).isFalse();
+    assertThat(identity("new/ana").credential().generation())
+        .isGreaterThan(identity("keys/ana").credential().generation());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void endingADeputyNarrowsNoRevocation(boolean replacedSince) throws IOException {
+    run("appoint ~/ca north --groups ops --out ~ ben");
+    run("issue ~/ca --groups ops --out ~/stolen ben");
+    succeed("revoke ~/ca ben --out " + (replacedSince ? "~" : "~/elsewhere"));
+    if (replacedSince) {
+      succeed("issue ~/ca --groups ops --out ~/new ben");
+    }
+
+    succeed("revoke ~/ca --deputy north --out ~");
+
+    assertThat(revocationOfBen().covers(identity("stolen/ben").credential())).isTrue();
+  }
+
+  @Test
+  void anAppointmentThatFailsChangesNothing() throws IOException {
+    JsonNode before = show("~/ca");
+    String appoint = "appoint ~/ca north --groups * --out ~/stick ben";
+    Files.createFile(home.resolve("stick"));
+    assertThat(run(appoint).exit()).isOne();
+    assertThat(show("~/ca")).isEqualTo(before);
+
+    Files.delete(home.resolve("stick"));
+    assertThat(run(appoint).exit()).isZero();
+    succeed("grant ~/stick/north --groups boats ~/keys/ben");
+  }
+
+  @Test
+  void oneThatWasKilledAfterItsRecordIsFinishedByTheNextRun() throws IOException {
+    String ledger = Files.readString(home.resolve("ca/ledger"));
+    String appoint = "appoint ~/ca north --groups ops --out ~ cho";
+    succeed(appoint);
+    Files.move(home.resolve("north"), home.resolve(".north.unfinished"));
+    Files.writeString(home.resolve("ca/ledger"), ledger);
+
+    succeed(appoint);
+
+    succeed("issue ~/north --groups ops --out ~/keys cho");
+    assertThat(show("~/ca").get("enrolled").toString()).contains("cho");
+  }
+
+  @Test
+  void anIssueThatFailsCanBeRunAgain() throws IOException {
+    String issue = "issue ~/ca --groups ops --out ~/new cho dan";
+    Path obstacle = Files.createDirectories(home.resolve("new/dan/credential/obstacle"));
+    assertThat(run(issue).exit()).isOne();
+
+    Files.delete(obstacle);
+    Files.delete(obstacle.getParent());
+    assertThat(run(issue).exit()).isZero();
+    assertThat(identity("new/cho").name() + identity("new/dan").name()).isEqualTo("chodan");
+  }
+
+  @Test
+  void aDeputyThatHasLostItsWarrantsIsNoNewAuthority() throws IOException {
+    succeed("appoint ~/ca north --groups ops --out ~ cho");
+    Files.delete(home.resolve("north/warrants"));
+    Files.delete(home.resolve("north/authority"));
+
+    assertThat(run("issue ~/north --groups ops --out ~/keys cho").exit()).isOne();
+  }
+
+  private void copy(String from, String to) throws IOException, InterruptedException {
+    assertThat(new ProcessBuilder("cp", "-aT", from, to).directory(home.toFile()).start().waitFor())
+        .isZero();
+  }
+
+  private Revocation revocationOfBen() throws IOException {
+    byte[] statement = CredentialFiles.loadRevocation(home.resolve("ben.revocation"));
+    return identity("keys/ana").authority().checkRevocation(statement).orElseThrow();
   }
 
   private Identity identity(String directory) throws IOException {

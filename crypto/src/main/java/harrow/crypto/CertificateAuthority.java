@@ -46,6 +46,11 @@ public final class CertificateAuthority {
   /** A deputy that was appointed before there were passes has neither this nor bare warrants. */
   private final Optional<FleetKey> fleetKey;
 
+  /**
+   * Generations below this may have been signed without the ledger's knowing: {@link LedgerOrigin}.
+   */
+  private int floor;
+
   CertificateAuthority(Secret seed, Map<String, Entry> ledger) {
     this.seed = seed;
     this.key = new SigningKey(seed);
@@ -98,7 +103,8 @@ public final class CertificateAuthority {
   /** Enrols a key that was made on its device. */
   public Credential sign(KeyRequest request, List<String> grants) {
     // A view lists a name and a generation, so no two credentials may share both (R3).
-    int generation = ledger.get(request.name()) instanceof Entry last ? last.generation() + 1 : 0;
+    int next = ledger.get(request.name()) instanceof Entry last ? last.generation() + 1 : 0;
+    int generation = Math.max(floor, next);
     return note(
         Credential.sign(
             key, warrantFor(request.name(), generation, grants), request, generation, grants));
@@ -165,7 +171,7 @@ public final class CertificateAuthority {
       // A mistyped name would otherwise look like success, and leave the stolen device in.
       throw new IllegalArgumentException("this authority has issued nothing to '" + name + "'");
     }
-    int generation = endOfBlock(last.generation());
+    int generation = endOfBlock(Math.max(floor, last.generation()));
     Optional<Warrant> warrant = warrantFor(name, generation, List.of());
     ledger.put(name, new Entry(generation, true));
     return Revocation.sign(key, warrant, name, generation);
@@ -201,19 +207,45 @@ public final class CertificateAuthority {
     List<Warrant> bare = new ArrayList<>();
     for (String name : names) {
       int used = sofar.get(name) instanceof Entry last ? last.generation() : 0;
-      int lastGeneration = endOfBlock(used) + DEPUTY_BLOCKS * BLOCK;
+      int lastGeneration = endOfBlock(Math.max(floor, used)) + DEPUTY_BLOCKS * BLOCK;
       given.add(Warrant.sign(key, name, lastGeneration, deputyKey, grants));
       bare.add(Warrant.sign(key, name, lastGeneration, deputyKey, List.of()));
     }
-    given.forEach(each -> ledger.put(each.name(), new Entry(each.lastGeneration(), false)));
-    return new CertificateAuthority(deputySeed, sofar, authority, given, bare, fleetKey);
+    noteAppointed(given);
+    return new CertificateAuthority(deputySeed, sofar, authority, given, bare, fleetKey)
+        .from(floor);
+  }
+
+  /** Enters a deputy's generations in the ledger, unless that has them already. */
+  public void noteAppointed(List<Warrant> given) {
+    for (Warrant each : given) {
+      ledger.merge(
+          each.name(),
+          new Entry(each.lastGeneration(), false),
+          (known, shown) -> known.generation() >= shown.generation() ? known : shown);
+    }
+  }
+
+  /** It issues no generation below that, and each of its revocations voids them all. */
+  CertificateAuthority from(int generation) {
+    floor = generation;
+    return this;
+  }
+
+  int floor() {
+    return floor;
   }
 
   /** Voids all that a deputy has signed or can sign for a name, and nothing issued here since. */
   public Revocation revoke(Warrant warrant) {
     requireNoDeputy();
     noteRevoked(warrant.name(), warrant.lastGeneration());
-    return Revocation.sign(key, Optional.empty(), warrant.name(), warrant.lastGeneration());
+    // If what was issued since has been revoked too, this must not say less.
+    int generation =
+        ledger.get(warrant.name()) instanceof Entry last && last.revoked()
+            ? last.generation()
+            : warrant.lastGeneration();
+    return Revocation.sign(key, Optional.empty(), warrant.name(), generation);
   }
 
   public boolean isDeputy() {

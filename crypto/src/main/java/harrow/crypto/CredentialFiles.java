@@ -6,6 +6,7 @@ import harrow.crypto.CertificateAuthority.Entry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
@@ -49,9 +50,15 @@ public final class CredentialFiles {
 
   public static void saveIdentity(Path directory, Identity identity) throws CredentialException {
     saveDeviceKey(directory, identity.key());
-    saveCredential(directory, identity.credential(), identity.authority());
-    if (identity.pass().isPresent()) {
-      identity.pass().get().save(directory);
+    try {
+      saveCredential(directory, identity.credential(), identity.authority());
+      if (identity.pass().isPresent()) {
+        identity.pass().get().save(directory);
+      }
+    } catch (CredentialException e) {
+      // Nothing has used the key, and it would stop the next try.
+      var _ = directory.resolve(DEVICE_KEY).toFile().delete();
+      throw e;
     }
   }
 
@@ -133,7 +140,13 @@ public final class CredentialFiles {
 
   private static CertificateAuthority assemble(Path directory, Secret seed)
       throws CredentialException {
-    if (Files.exists(directory.resolve(WarrantFiles.OWN))) {
+    CertificateAuthority ca = assembleAsWritten(directory, seed);
+    return ca.from(LedgerOrigin.floorOf(directory.resolve(LEDGER), ca, Instant.now()));
+  }
+
+  private static CertificateAuthority assembleAsWritten(Path directory, Secret seed)
+      throws CredentialException {
+    if (WarrantFiles.isDeputys(directory)) {
       Authority authority = loadAuthority(directory);
       var deputy = WarrantFiles.loadDeputy(directory, seed, loadLedger(directory), authority);
       if (!deputy.ownsItsWarrants()) {
@@ -200,6 +213,7 @@ public final class CredentialFiles {
             ledger.append(
                 name + " " + entry.generation() + (entry.revoked() ? " revoked\n" : " valid\n")));
     TextFiles.write(directory.resolve(LEDGER), ledger.toString(), PUBLIC);
+    LedgerOrigin.note(directory.resolve(LEDGER), ca.floor());
   }
 
   /** Whether the directory is an authority's, even if its key is kept elsewhere. */
@@ -232,6 +246,20 @@ public final class CredentialFiles {
 
   public static void saveRevocation(Path file, Revocation revocation) throws CredentialException {
     TextFiles.writeLine(file, REVOCATION, revocation.encode(), PUBLIC);
+  }
+
+  /**
+   * Whether the file holds that authority's revocation of the same name, and of more generations.
+   */
+  public static boolean holdsWider(Path file, Revocation revocation, Authority authority) {
+    try {
+      return authority
+          .checkRevocation(loadRevocation(file))
+          .filter(there -> there.name().equals(revocation.name()) && there.supersedes(revocation))
+          .isPresent();
+    } catch (CredentialException absentOrDamaged) {
+      return false;
+    }
   }
 
   /** What a one-line file says that it is, such as {@link #CREDENTIAL}; empty for a stranger. */

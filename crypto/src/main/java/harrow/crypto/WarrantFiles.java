@@ -40,6 +40,11 @@ public final class WarrantFiles {
     TextFiles.writeLine(directory.resolve(FLEET_KEY), FLEET_KEY_KIND, sealed, TextFiles.PUBLIC);
   }
 
+  /** One that has lost some of its files must not pass for a new authority. */
+  static boolean isDeputys(Path directory) {
+    return Stream.of(OWN, BARE, FLEET_KEY).map(directory::resolve).anyMatch(Files::exists);
+  }
+
   static CertificateAuthority loadDeputy(
       Path directory,
       Secret seed,

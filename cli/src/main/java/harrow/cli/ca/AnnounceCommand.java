@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -56,10 +57,11 @@ final class AnnounceCommand implements Callable<Integer> {
    * What the node knew.
    *
    * @param voidBefore for each name, the last generation that it had as revoked already
-   * @param uncovered a sentence for each name that it still sees with a valid credential
+   * @param uncovered the generation of each name that it still sees with a valid credential
    * @param failures a sentence for each file that could not be read, or that the node objected to
    */
-  record Answer(Map<String, Integer> voidBefore, List<String> uncovered, List<String> failures) {}
+  record Answer(
+      Map<String, Integer> voidBefore, Map<String, Integer> uncovered, List<String> failures) {}
 
   private record Statement(Path file, byte[] bytes) {
     String name() {
@@ -70,13 +72,20 @@ final class AnnounceCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Answer answer = announce(node.socket(), files, spec.commandLine().getOut());
-    for (String uncovered : answer.uncovered()) {
-      spec.commandLine().getErr().println("warning: unless it is the replacement, " + uncovered);
-    }
+    PrintWriter err = spec.commandLine().getErr();
+    answer
+        .uncovered()
+        .forEach((name, generation) ->
+            err.println("warning: unless it is the replacement, " + notShutOut(name, generation)));
     if (!answer.failures().isEmpty()) {
       throw new IOException(String.join("; ", answer.failures()));
     }
     return 0;
+  }
+
+  static String notShutOut(String name, int generation) {
+    return "%s of generation %d is NOT shut out: run `harrow ca revoke CA_DIR %1$s --generation %2$d`"
+        .formatted(name, generation);
   }
 
   static Answer announce(Path socket, List<Path> files, PrintWriter say)
@@ -136,15 +145,13 @@ final class AnnounceCommand implements Callable<Integer> {
                 ? "no peer will confirm that to a revoked node: announce it at another node too"
                 : spread(client));
       }
-      List<String> uncovered = new ArrayList<>();
+      Map<String, Integer> uncovered = new LinkedHashMap<>();
       Status after = NodeOption.await(client.status());
       Map<String, Integer> reissued = after.reissued();
       for (Statement statement : statements) {
         String name = statement.name();
         if (reissued.containsKey(name)) {
-          uncovered.add(
-              "%s of generation %d is NOT shut out: run `harrow ca revoke CA_DIR %1$s --generation %2$d`"
-                  .formatted(name, reissued.get(name)));
+          uncovered.put(name, reissued.get(name));
         } else if (before.revokedUpTo().get(name) instanceof Integer last
             && last.equals(after.revokedUpTo().get(name))) {
           say.println(

@@ -4,14 +4,17 @@ import harrow.cli.front.Words;
 import harrow.crypto.CertificateAuthority;
 import harrow.crypto.CertificateAuthority.Entry;
 import harrow.crypto.CredentialFiles;
+import harrow.crypto.DirectorySync;
 import harrow.crypto.Entropy;
 import harrow.crypto.WarrantFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -65,18 +68,21 @@ final class AppointCommand implements Callable<Integer> {
     Path home = out.resolve(deputy);
     try (OpenAuthority open = new OpenAuthority(directory, passphrase)) {
       Enrolment.requireVacant(home);
-      if (Files.exists(record)) {
+      Path draft = out.resolve("." + deputy + ".unfinished");
+      List<String> inUse = List.of();
+      if (Files.notExists(record)) {
+        inUse =
+            names.stream()
+                .filter(name -> open.ca().ledger().get(name) instanceof Entry it && !it.revoked())
+                .toList();
+        begin(open.ca(), draft, record, home);
+      } else if (!isDraftOf(record, draft)) {
         throw new IOException("there has been a deputy called " + deputy + ": choose another name");
       }
-      List<String> inUse =
-          names.stream()
-              .filter(name -> open.ca().ledger().get(name) instanceof Entry it && !it.revoked())
-              .toList();
-      CertificateAuthority appointed = open.ca().appoint(names, grants, Entropy.system());
-      var lock = deputys.ifWanted();
+      open.ca().noteAppointed(WarrantFiles.load(record, open.ca().authority()));
       open.saveLedger();
-      WarrantFiles.save(record, appointed.warrants());
-      CredentialFiles.createCa(home, appointed, lock);
+      Files.move(draft, home, StandardCopyOption.ATOMIC_MOVE);
+      DirectorySync.force(out.toAbsolutePath());
       spec.commandLine().getOut().println("appointed " + deputy + " in " + home);
       if (!inUse.isEmpty()) {
         spec.commandLine()
@@ -87,5 +93,48 @@ final class AppointCommand implements Callable<Integer> {
       }
     }
     return 0;
+  }
+
+  /**
+   * Writing the record is what appoints the deputy. A failure before that changes nothing, and
+   * after it the same command finishes the rest.
+   */
+  private void begin(CertificateAuthority ca, Path draft, Path record, Path home)
+      throws IOException {
+    if (!filesIn(home).isEmpty()) {
+      throw new IOException(home + " is not empty: choose another --out");
+    }
+    CertificateAuthority appointed = ca.appoint(names, grants, Entropy.system());
+    var lock = deputys.ifWanted();
+    discard(draft);
+    try {
+      CredentialFiles.createCa(draft, appointed, lock);
+      WarrantFiles.save(record, appointed.warrants());
+    } finally {
+      if (Files.notExists(record)) {
+        discard(draft);
+      }
+    }
+  }
+
+  private static boolean isDraftOf(Path record, Path draft) throws IOException {
+    Path warrants = draft.resolve(WarrantFiles.OWN);
+    return Files.exists(warrants) && Files.mismatch(warrants, record) < 0;
+  }
+
+  private static void discard(Path draft) throws IOException {
+    for (Path file : filesIn(draft)) {
+      Files.delete(file);
+    }
+    if (Files.exists(draft)) {
+      Files.delete(draft);
+    }
+  }
+
+  private static List<Path> filesIn(Path folder) throws IOException {
+    try (Stream<Path> files =
+        Files.isDirectory(folder) ? Files.list(folder) : Stream.of(folder).filter(Files::exists)) {
+      return files.toList();
+    }
   }
 }

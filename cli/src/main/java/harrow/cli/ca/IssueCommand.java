@@ -1,5 +1,6 @@
 package harrow.cli.ca;
 
+import harrow.crypto.CertificateAuthority;
 import harrow.crypto.CredentialFiles;
 import harrow.crypto.Entropy;
 import harrow.crypto.Identity;
@@ -57,13 +58,31 @@ final class IssueCommand implements Callable<Integer> {
       }
       open.saveLedger();
       open.saveIssued(spec.commandLine().getErr());
+      handOut(open.ca(), issued);
+    }
+    for (Identity each : issued) {
+      spec.commandLine()
+          .getOut()
+          .println("issued " + each.name() + " in " + enrolment.directoryOf(each.name()));
+    }
+    return 0;
+  }
+
+  /** If it fails, it takes back the keys that it has written, which would stop the next try. */
+  private void handOut(CertificateAuthority ca, List<Identity> issued) throws IOException {
+    List<Path> keys = new ArrayList<>();
+    try {
       for (Identity identity : issued) {
         Path out = enrolment.directoryOf(identity.name());
         CredentialFiles.saveIdentity(out, identity);
-        spec.commandLine().getOut().println("issued " + identity.name() + " in " + out);
+        keys.add(out.resolve(CredentialFiles.DEVICE_KEY));
       }
-      enrolment.preload(open.ca(), issued.stream().map(Identity::name).toList());
+      enrolment.preload(ca, issued.stream().map(Identity::name).toList());
+    } catch (IOException e) {
+      for (Path key : keys) {
+        var _ = key.toFile().delete();
+      }
+      throw e;
     }
-    return 0;
   }
 }

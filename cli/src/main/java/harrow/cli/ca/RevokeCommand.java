@@ -1,5 +1,6 @@
 package harrow.cli.ca;
 
+import harrow.crypto.Authority;
 import harrow.crypto.CertificateAuthority;
 import harrow.crypto.CertificateAuthority.Entry;
 import harrow.crypto.CredentialFiles;
@@ -12,7 +13,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -38,7 +41,7 @@ import picocli.CommandLine.Spec;
 @SuppressWarnings("NullAway.Init") // Picocli fills the fields.
 final class RevokeCommand implements Callable<Integer> {
   /** It leaves the ledger's nine digits room for replacements. */
-  private static final int MAX_GENERATION = 1_000_000;
+  private static final int MAX_GENERATION = 900_000_000;
 
   @Spec private CommandSpec spec;
 
@@ -85,20 +88,20 @@ final class RevokeCommand implements Callable<Integer> {
           spec.commandLine(), "--generation takes one NAME, and a number up to " + MAX_GENERATION);
     }
     PrintWriter say = spec.commandLine().getOut();
-    List<Path> files = new ArrayList<>();
     Revoked revoked = revoke();
-    for (Revocation revocation : revoked.statements()) {
-      Path file = out.resolve(revocation.name() + ".revocation");
-      CredentialFiles.saveRevocation(file, revocation);
-      files.add(file);
-      say.println("wrote " + file);
-    }
+    List<Path> files = revoked.statements().stream().map(this::fileOf).toList();
     if (socket == null) {
       say.println("no node knows yet: give it to any one with `harrow ca announce`");
     } else {
-      // These statements are as late as the ledger knows, so whatever outlives them is news to it.
       AnnounceCommand.Answer answer = AnnounceCommand.announce(socket, files, say);
-      List<String> uncovered = new ArrayList<>(answer.uncovered());
+      List<String> uncovered = new ArrayList<>();
+      answer
+          .uncovered()
+          .forEach((name, seen) -> {
+            if (!revoked.ledgerHas(name, seen)) {
+              uncovered.add(AnnounceCommand.notShutOut(name, seen));
+            }
+          });
       uncovered.addAll(revoked.outrunBy(answer.voidBefore()));
       List<String> failures = new ArrayList<>(answer.failures());
       failures.addAll(doubts(revoked, answer.voidBefore()));
@@ -118,7 +121,9 @@ final class RevokeCommand implements Callable<Integer> {
     for (Revocation statement : revoked.statements()) {
       String name = statement.name();
       int last = voidAtNode.getOrDefault(name, -1);
-      if (last >= statement.generation() && revoked.ledgerHad(name, last)) {
+      if (last >= statement.generation()
+          && revoked.ledgerHad(name, last)
+          && revoked.named().contains(name)) {
         doubts.add(
             "nothing new was voided, and if %s is an old copy a replacement is NOT shut out: to be sure, run `harrow ca revoke CA_DIR %s --generation %d`"
                 .formatted(directory, name, last + 1));
@@ -127,19 +132,32 @@ final class RevokeCommand implements Callable<Integer> {
     return doubts;
   }
 
-  private record Revoked(Map<String, Entry> ledgerBefore, List<Revocation> statements) {
+  /** The named were to be shut out altogether. The other statements only end a deputy. */
+  private record Revoked(
+      Map<String, Entry> ledgerBefore,
+      Map<String, Entry> ledger,
+      Set<String> named,
+      List<Revocation> statements) {
     /** A node that had a revocation which the ledger lacked shows what else the ledger may lack. */
     List<String> outrunBy(Map<String, Integer> voidAtNode) {
       List<String> advice = new ArrayList<>();
       for (Revocation statement : statements) {
         int last = voidAtNode.getOrDefault(statement.name(), -1);
-        if (last >= statement.generation() && !ledgerHad(statement.name(), last)) {
+        boolean isNews =
+            named.contains(statement.name())
+                ? last >= statement.generation() && !ledgerHad(statement.name(), last)
+                : !ledgerHas(statement.name(), last);
+        if (isNews) {
           advice.add(
               "%s was revoked after it was made, and a replacement is NOT shut out: run `harrow ca revoke CA_DIR %1$s --generation %2$d`"
                   .formatted(statement.name(), last + 1));
         }
       }
       return advice;
+    }
+
+    boolean ledgerHas(String name, int generation) {
+      return ledger.get(name) instanceof Entry entry && entry.generation() >= generation;
     }
 
     boolean ledgerHad(String name, int generation) {
@@ -164,6 +182,7 @@ final class RevokeCommand implements Callable<Integer> {
       for (Path file : credentials) {
         revocations.add(ca.revoke(CredentialFiles.loadCredential(file, ca.authority())));
       }
+      Set<String> named = revocations.stream().map(Revocation::name).collect(Collectors.toSet());
       for (String deputy : deputies) {
         Path record = WarrantFiles.ofDeputy(directory, deputy);
         if (Files.notExists(record)) {
@@ -177,10 +196,30 @@ final class RevokeCommand implements Callable<Integer> {
               .anyMatch(other ->
                   other.name().equals(one.name()) && other.generation() > one.generation()));
       open.saveLedger();
+      for (Revocation revocation : revocations) {
+        write(revocation, ca.authority());
+      }
       for (String deputy : deputies) {
         WarrantFiles.markEnded(directory, deputy);
       }
-      return new Revoked(before, revocations);
+      return new Revoked(before, ca.ledger(), named, revocations);
     }
+  }
+
+  /**
+   * The file that is there may not have been announced yet, so it never gives way to a narrower.
+   */
+  private void write(Revocation revocation, Authority authority) throws IOException {
+    Path file = fileOf(revocation);
+    if (CredentialFiles.holdsWider(file, revocation, authority)) {
+      spec.commandLine().getOut().println("kept " + file + ", which voids that and more");
+    } else {
+      CredentialFiles.saveRevocation(file, revocation);
+      spec.commandLine().getOut().println("wrote " + file);
+    }
+  }
+
+  private Path fileOf(Revocation revocation) {
+    return out.resolve(revocation.name() + ".revocation");
   }
 }

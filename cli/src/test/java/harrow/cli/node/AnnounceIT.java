@@ -61,13 +61,11 @@ class AnnounceIT {
   @Test
   void aNodeThatNeverMetTheReplacementStillShowsThatTheAuthorityIsAnOldCopy() throws Exception {
     ana.start();
-    Path ledger = directory.resolve("ca/ledger");
-    String backup = Files.readString(ledger);
     assertThat(revoke("ben").status()).isZero();
     Ended repeated = revoke("ben");
     assertThat(repeated.status()).isOne();
 
-    Files.writeString(ledger, backup);
+    rollBackUnseen();
     Ended missed = revoke("ben");
     assertThat(missed.status()).isOne();
     assertThat(missed.output()).contains("old copy", "ben --generation 100");
@@ -81,10 +79,8 @@ class AnnounceIT {
   @Test
   void andSoItDoesAtASecondTry() throws Exception {
     ana.start();
-    Path ledger = directory.resolve("ca/ledger");
-    String backup = Files.readString(ledger);
     assertThat(revoke("ben").status()).isZero();
-    Files.writeString(ledger, backup);
+    rollBackUnseen();
     machine.run(
         "", machine.launcher, "ca", "revoke", directory + "/ca", "ben", "--out=" + directory);
 
@@ -162,6 +158,29 @@ class AnnounceIT {
       }
       assertThat(output).content().contains("waiting for ana's disk");
     }
+  }
+
+  @Test
+  void endingADeputyBlamesNobodyForTheDeviceThatWasIssuedAgainToOutlastIt() throws Exception {
+    for (String verb : List.of("appoint %s/ca north --out %1$s", "issue %s/ca --out %1$s/again")) {
+      machine.run(
+          "",
+          (machine.launcher + " ca " + verb.formatted(directory) + " --groups ops ben").split(" "));
+    }
+    ben.with("credentials", directory.resolve("again/ben"));
+    try (Line atAna = ana.start().connect().join();
+        Line _ = ben.start().connect().join()) {
+      atAna.awaitMembers(2);
+
+      Ended ended = revoke("--deputy=north");
+      assertThat(ended.output()).doesNotContain("old copy");
+      assertThat(ended.status()).isZero();
+    }
+  }
+
+  /** As a snapshot of its whole machine would, which leaves no sign that the ledger is a copy. */
+  private void rollBackUnseen() throws Exception {
+    CredentialFiles.saveCa(directory.resolve("ca"), machine.ca());
   }
 
   private Ended revoke(String... words) throws Exception {
