@@ -35,6 +35,7 @@ final class Broker {
   private final Wills wills;
   private final Deliveries deliveries;
   private final KeptCursors cursors;
+  private final Refill refill;
   private final Guesses guesses = new Guesses();
   private final Map<String, Connection> connections = new HashMap<>();
   private final Map<String, Outbox> outboxes = new HashMap<>();
@@ -48,10 +49,11 @@ final class Broker {
     this.clock = clock;
     this.local = local;
     this.spare = spare;
-    this.lanes = new Lanes(groups, clock);
+    this.lanes = new Lanes(groups, clock, this::passOnOwn);
     this.wills = new Wills(this, groups);
-    this.deliveries = new Deliveries(lanes, sessions, clock, this::log);
-    this.cursors = new KeptCursors(groups, deliveries::onLate);
+    this.deliveries = new Deliveries(lanes, sessions, local, clock, this::log);
+    this.cursors = new KeptCursors(groups, lanes, sessions);
+    this.refill = new Refill(groups, sessions);
   }
 
   /** Returns the connection that had this client's id. */
@@ -178,19 +180,21 @@ final class Broker {
   void on(KeptEvent event) {
     switch (event) {
       case KeptEvent.Live live when cursors.isFirstLive(live.message()) ->
-          deliveries.onMessage(live.delivery());
+          deliveries.onKept(live.delivery(), live.message().id());
       case KeptEvent.Live(Event.Message delivery, _) -> {
         var _ = lanes.of(delivery.group()).onMessage(delivery);
       }
-      case KeptEvent.Arrived late -> {
-        if (cursors.isFirstStored(late.message())) {
-          deliveries.onLate(late.message());
-        }
-      }
+      case KeptEvent.Arrived late -> cursors.onLate(late.message());
       case KeptEvent.Expired gap -> onGap(new Event.Gap(gap.group(), "", "expired", gap.authors()));
       case KeptEvent.Failed failed ->
           log("kept messages of " + failed.group() + " may be late: " + failed.reason());
       case KeptEvent.UpToDate _ -> {}
+    }
+  }
+
+  private void passOnOwn(String id, Dated kept) {
+    if (cursors.isFirst(id)) {
+      kept.at(nowMs()).ifPresent(publication -> sessions.offerKept(publication, id, false));
     }
   }
 
@@ -246,6 +250,7 @@ final class Broker {
     lanes.tick();
     deliveries.tick();
     sessions.tick();
+    refill.tick();
     wills.tick();
   }
 
@@ -266,6 +271,11 @@ final class Broker {
   /** The groups that the bridge is in, or will be in again when it can. */
   List<String> groups() {
     return List.copyOf(used);
+  }
+
+  /** Those of them that it is out of at present. */
+  List<String> unheard() {
+    return used.stream().filter(group -> !lanes.of(group).hasView()).toList();
   }
 
   LocalTopics local() {

@@ -131,7 +131,7 @@ final class Connection extends SimpleChannelInboundHandler<MqttMessage> {
         end(Disconnect.QUOTA_EXCEEDED, "it fell 16 MiB behind");
       }
     });
-    write(greeting.acceptance(session.resume()));
+    write(greeting.acceptance(session.resume(broker.unheard())));
     session.inbox.attach(channel, greeting.properties());
     broker.outbox(clientId).serve(reading);
     runHeld();
@@ -215,7 +215,7 @@ final class Connection extends SimpleChannelInboundHandler<MqttMessage> {
   }
 
   private void dispatch(Accepted parts, MqttMessage message) {
-    Inbox inbox = parts.session().inbox;
+    Session session = parts.session();
     switch (message.fixedHeader().messageType()) {
       case PUBLISH -> {
         if (message.fixedHeader().qosLevel() == MqttQoS.AT_MOST_ONCE && isServed()) {
@@ -224,12 +224,12 @@ final class Connection extends SimpleChannelInboundHandler<MqttMessage> {
         parts.publisher().publish((MqttPublishMessage) message);
       }
       case PUBREL -> parts.publisher().release(Packets.id(message));
-      case PUBACK, PUBCOMP -> inbox.completed(Packets.id(message));
+      case PUBACK, PUBCOMP -> session.completed(Packets.id(message));
       case PUBREC -> {
         if (Packets.isFailure(message)) {
-          inbox.completed(Packets.id(message));
+          session.completed(Packets.id(message));
         } else {
-          inbox.received(Packets.id(message));
+          session.inbox.received(Packets.id(message));
         }
       }
       case SUBSCRIBE -> parts.subscriber().subscribe((MqttSubscribeMessage) message);
@@ -320,6 +320,9 @@ final class Connection extends SimpleChannelInboundHandler<MqttMessage> {
       predecessor.close();
     }
     if (accepted != null) {
+      if (accepted.subscriber().isWaiting()) {
+        accepted.session().missed();
+      }
       broker.outbox(clientId).forget(reading);
       broker.sessions().close(accepted.session(), sessionExpiryS);
       will.ifPresent(

@@ -1,7 +1,6 @@
 package harrow.bridge;
 
 import harrow.client.Event;
-import harrow.client.KeptMessage;
 import harrow.client.Repeats;
 import harrow.client.Stamp;
 import harrow.client.StoreEvent;
@@ -18,6 +17,7 @@ final class Deliveries {
 
   private final Lanes lanes;
   private final Sessions sessions;
+  private final LocalTopics local;
   private final LongSupplier clock;
   private final Consumer<String> log;
   private final Map<String, Mirror> mirrors = new TreeMap<>();
@@ -25,7 +25,9 @@ final class Deliveries {
   private final Duplicates duplicates = new Duplicates();
   private long sweepAtMs = Long.MIN_VALUE;
 
-  Deliveries(Lanes lanes, Sessions sessions, LongSupplier clock, Consumer<String> log) {
+  Deliveries(
+      Lanes lanes, Sessions sessions, LocalTopics local, LongSupplier clock, Consumer<String> log) {
+    this.local = local;
     this.lanes = lanes;
     this.sessions = sessions;
     this.clock = clock;
@@ -37,11 +39,19 @@ final class Deliveries {
   }
 
   void onMessage(Event.Message message) {
-    var _ = lanes.of(message.group()).onMessage(message);
-    repeats.admit(message).ifPresent(this::deliver);
+    onMessage(message, sessions::offer);
   }
 
-  private void deliver(Event.Message message) {
+  void onKept(Event.Message message, String id) {
+    onMessage(message, publication -> sessions.offerKept(publication, id, false));
+  }
+
+  private void onMessage(Event.Message message, Consumer<Publication> subscribers) {
+    var _ = lanes.of(message.group()).onMessage(message);
+    repeats.admit(message).ifPresent(first -> deliver(first, subscribers));
+  }
+
+  private void deliver(Event.Message message, Consumer<Publication> subscribers) {
     Envelope.Opened opened = Envelope.unwrap(message.group(), message.payload());
     if (!isFirstCopy(message, opened)) {
       return;
@@ -56,16 +66,7 @@ final class Deliveries {
     publication
         .retained(false)
         .after(nowMs - message.dateMs().orElse(nowMs))
-        .ifPresent(sessions::offer);
-  }
-
-  /** Its expiry has run on for as long as it was kept. */
-  void onLate(KeptMessage message) {
-    Publication publication =
-        Envelope.unwrap(message.group(), message.payload()).publication().retained(false);
-    long leftS = Math.max(1, message.expiresIn().toSeconds());
-    sessions.offer(
-        publication.expiryS().orElse(0) > leftS ? publication.expiringIn(leftS) : publication);
+        .ifPresent(subscribers);
   }
 
   private boolean isFirstCopy(Event.Message message, Envelope.Opened opened) {
@@ -76,7 +77,7 @@ final class Deliveries {
     switch (event) {
       case StoreEvent.Live(Event.Message message, Value value) -> onLive(message, value);
       case StoreEvent.Changed(Value value) -> {
-        if (Mirror.isTopic(value)) {
+        if (Mirror.isTopic(value) && !local.covers(value.key())) {
           mirror(value.group()).onStored(value);
         }
       }
@@ -94,6 +95,9 @@ final class Deliveries {
       return;
     }
     boolean fromHere = lanes.of(message.group()).onMessage(message);
+    if (local.covers(value.key())) {
+      return;
+    }
     Envelope.Opened opened = Envelope.unwrap(value);
     if (isFirstCopy(message, opened)) {
       mirror(value.group()).onLive(value, opened.publication(), fromHere);
@@ -122,6 +126,7 @@ final class Deliveries {
   }
 
   private Mirror mirror(String group) {
-    return mirrors.computeIfAbsent(group, _ -> new Mirror(clock, sessions::offer));
+    return mirrors.computeIfAbsent(
+        group, _ -> new Mirror(clock, sessions::offer, sessions::offerOldClearing));
   }
 }

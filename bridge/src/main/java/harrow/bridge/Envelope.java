@@ -11,6 +11,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import harrow.client.KeptMessage;
 import harrow.client.Payload;
 import harrow.client.Value;
 import io.netty.buffer.ByteBufUtil;
@@ -58,7 +59,8 @@ final class Envelope {
   /** Names a publication, and each copy of it. Those of one run are numbered in their order. */
   record Id(String run, long number) {}
 
-  record Opened(Publication publication, Optional<Id> id) {}
+  /** The time for which it was kept is 0 unless that is shorter than its expiry. */
+  record Opened(Publication publication, Optional<Id> id, long keepS) {}
 
   private Envelope() {}
 
@@ -68,8 +70,12 @@ final class Envelope {
     return Base64.getUrlEncoder().encodeToString(run);
   }
 
-  /** If the JSON would exceed the room, the body follows it unencoded on a second line. */
   static Payload wrap(Publication publication, Id id, int roomBytes) {
+    return wrap(publication, id, roomBytes, 0);
+  }
+
+  /** If the JSON would exceed the room, the body follows it unencoded on a second line. */
+  static Payload wrap(Publication publication, Id id, int roomBytes, long keepS) {
     byte[] bytes = publication.body();
     Payload body = Payload.of(bytes);
     if (mayGoBare(publication)) {
@@ -81,12 +87,12 @@ final class Envelope {
     } else {
       json.put("data", bytes);
     }
-    String whole = describe(publication, id, json);
+    String whole = describe(publication, id, keepS, json);
     if (ByteBufUtil.utf8Bytes(whole) <= roomBytes) {
       return new Payload.Text(whole);
     }
     json.removeAll().put("mqtt", publication.topic()).put("raw", true);
-    byte[] header = (describe(publication, id, json) + '\n').getBytes(UTF_8);
+    byte[] header = (describe(publication, id, keepS, json) + '\n').getBytes(UTF_8);
     return Payload.of(
         ByteBuffer.allocate(header.length + bytes.length).put(header).put(bytes).array());
   }
@@ -112,8 +118,11 @@ final class Envelope {
     return 5 * controls > Math.max(body.length / 3, TOLERATED_BYTES);
   }
 
-  private static String describe(Publication publication, Id id, ObjectNode json) {
+  private static String describe(Publication publication, Id id, long keepS, ObjectNode json) {
     json.put("qos", publication.qos());
+    if (keepS > 0 && keepS < publication.expiryS().orElse(0)) {
+      json.put("keep_s", keepS);
+    }
     if (publication.retain()) {
       json.put("retain", true);
     }
@@ -148,13 +157,26 @@ final class Envelope {
             .filter(each -> each.publication().topic().equals(value.key()))
             .orElseGet(() -> bare(value.key(), value.payload()));
     Publication publication = opened.publication().retained(true);
-    return new Opened(value.cleared() ? publication.withoutBody() : publication, opened.id());
+    return new Opened(value.cleared() ? publication.withoutBody() : publication, opened.id(), 0);
+  }
+
+  /** Its expiry has run on for as long as it was kept. */
+  static Publication unwrap(KeptMessage message) {
+    Opened opened = unwrap(message.group(), message.payload());
+    Publication publication = opened.publication().retained(false);
+    if (publication.expiryS().isEmpty()) {
+      return publication;
+    }
+    long expiryS = publication.expiryS().getAsLong();
+    long ageS = (opened.keepS() > 0 ? opened.keepS() : expiryS) - message.expiresIn().toSeconds();
+    return publication.expiringIn(Math.max(1, expiryS - Math.max(0, ageS)));
   }
 
   private static Opened bare(String topic, Payload payload) {
     return new Opened(
         new Publication(topic, payload.bytes(), 1, false, MqttProperties.NO_PROPERTIES, ""),
-        Optional.empty());
+        Optional.empty(),
+        0);
   }
 
   private static Optional<Opened> open(byte[] bytes) {
@@ -172,7 +194,8 @@ final class Envelope {
               readProperties(json),
               json.path("origin").asText());
       return Topics.isName(publication.topic()) && Publication.areSound(publication.properties())
-          ? Optional.of(new Opened(publication, id(json.path("id").asText())))
+          ? Optional.of(
+              new Opened(publication, id(json.path("id").asText()), json.path("keep_s").asLong()))
           : Optional.empty();
     } catch (IOException | IllegalArgumentException unsound) {
       return Optional.empty();

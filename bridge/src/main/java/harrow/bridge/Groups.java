@@ -1,6 +1,7 @@
 package harrow.bridge;
 
 import harrow.client.Event;
+import harrow.client.KeptMessage;
 import harrow.client.Outcome;
 import harrow.client.Put;
 import harrow.client.Send;
@@ -31,18 +32,14 @@ interface Groups {
 
   CompletableFuture<Outcome> send(Send send);
 
-  /** Whether the operator wants publications of QoS 1 to be kept. */
-  default boolean keeps() {
-    return false;
-  }
+  /** How long the operator wants publications of QoS 1 to be kept, if at all. */
+  Optional<Duration> keepFor();
 
-  /**
-   * Has a send kept, if {@link #keeps}, but not beyond its expiry. Then {@code saved} runs before
-   * the outcome.
-   */
-  default CompletableFuture<Outcome> keep(Send send, Optional<Duration> expiry, Runnable saved) {
-    return send(send);
-  }
+  /** Has a send kept. Tells its id once it is on the node's disk, which is before the outcome. */
+  CompletableFuture<Outcome> keep(Send send, Duration time, Consumer<String> saved);
+
+  /** Tells every kept message that the node holds. The result is empty, or else why it failed. */
+  CompletableFuture<Optional<String>> log(String group, Consumer<KeptMessage> each);
 
   /**
    * Has {@link KeptCursors} told of the kept messages after a cursor, or of all if that is empty,

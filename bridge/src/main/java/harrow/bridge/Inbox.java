@@ -5,23 +5,22 @@ import io.netty.channel.Channel;
 import io.netty.handler.codec.mqtt.MqttFixedHeader;
 import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.handler.codec.mqtt.MqttProperties;
-import io.netty.handler.codec.mqtt.MqttProperties.UserProperty;
 import io.netty.handler.codec.mqtt.MqttPublishMessage;
 import io.netty.handler.codec.mqtt.MqttPublishVariableHeader;
 import io.netty.handler.codec.mqtt.MqttQoS;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -34,8 +33,8 @@ import org.jspecify.annotations.Nullable;
 final class Inbox {
   static final long MOST_BYTES = 16 << 20;
 
-  /** The user property by which an MQTT 5 client learns that it may have missed something. */
-  private static final String GAP = "harrow-gap";
+  /** Kept messages can wait on the node's disk, so they leave the last quarter to the others. */
+  private static final long MOST_KEPT_BYTES = MOST_BYTES / 4 * 3;
 
   private static final int ENTRY_BYTES = 256;
 
@@ -46,8 +45,13 @@ final class Inbox {
 
   private record Entry(Dated dated, int qos, boolean retain, int bytes) {}
 
-  /** A publication that the client must get at least once, and may not have had. */
-  record Owed(Dated dated, int qos, boolean retain) {}
+  /**
+   * A publication that the client must get at least once, and may not have had.
+   *
+   * @param packetId 0 unless it has been sent
+   * @param released whether it has had its PUBREC. Many clients deliver it only at the PUBREL.
+   */
+  record Owed(Dated dated, int qos, boolean retain, int packetId, boolean released) {}
 
   /** A connection, with the limits of its CONNECT. */
   private record Outlet(Channel channel, long window, long mostPacketBytes) {}
@@ -65,11 +69,10 @@ final class Inbox {
   /** Those of them that this connection has not been sent. */
   private final SequencedSet<Integer> toResend = new LinkedHashSet<>();
 
-  /** By group, the gap that the client has not been told of. */
-  private final Map<String, String> gaps = new HashMap<>();
-
+  private final GapMarks gaps = new GapMarks();
   private @Nullable Outlet outlet;
   private long bytes;
+  private long acknowledgedBytes;
   private int lastId;
   private long revision;
 
@@ -100,17 +103,47 @@ final class Inbox {
 
   void detach() {
     outlet = null;
+    gaps.onDisconnected();
   }
 
-  /** The client will have forgotten its packet ids, so what it has not received goes as new. */
+  /**
+   * The client may have forgotten its packet ids, so what it has not acknowledged goes as new. But
+   * it may as well hold messages of QoS 2, which need their ids, and those before them their
+   * places.
+   */
   void forgetPacketIds() {
-    List.copyOf(released).forEach(this::remove);
-    unacknowledged.reversed().values().forEach(waiting::addFirst);
-    unacknowledged.clear();
+    while (!unacknowledged.isEmpty() && unacknowledged.lastEntry().getValue().qos() < 2) {
+      var last = unacknowledged.pollLastEntry();
+      released.remove(last.getKey());
+      waiting.addFirst(last.getValue());
+    }
   }
 
   long bytes() {
     return bytes;
+  }
+
+  /** The same, without the bodies that are in the set already. It adds the others. */
+  long bytesBeside(Set<byte[]> counted) {
+    return bytes
+        - Stream.concat(unacknowledged.values().stream(), waiting.stream())
+            .filter(entry -> entry.bytes() > REFERENCE_BYTES)
+            .map(entry -> entry.dated().publication().body())
+            .mapToLong(body -> counted.add(body) ? 0 : body.length)
+            .sum();
+  }
+
+  /** How much the client has acknowledged since the session began. */
+  long acknowledgedBytes() {
+    return acknowledgedBytes;
+  }
+
+  boolean isBehind() {
+    return bytes > MOST_BYTES / 2;
+  }
+
+  boolean hasRoomForKept() {
+    return bytes < MOST_KEPT_BYTES;
   }
 
   /** Grows whenever {@link #owed} may have changed. */
@@ -118,27 +151,40 @@ final class Inbox {
     return revision;
   }
 
-  /** Without the retained messages that a subscription began with, which the store has. */
+  /** Without the unsent retained messages that a subscription began with, which the store has. */
   List<Owed> owed() {
-    Stream<Entry> sent =
-        unacknowledged.entrySet().stream()
-            .filter(each -> !released.contains(each.getKey()))
-            .map(Map.Entry::getValue);
-    return Stream.concat(sent, waiting.stream())
-        .filter(entry -> entry.qos() > 0 && entry.bytes() > REFERENCE_BYTES)
-        .map(entry -> new Owed(entry.dated(), entry.qos(), entry.retain()))
-        .toList();
+    List<Owed> owed = new ArrayList<>();
+    BiConsumer<Integer, Entry> add =
+        (id, entry) -> {
+          if (entry.qos() > 0 && (entry.bytes() > REFERENCE_BYTES || id != 0)) {
+            owed.add(
+                new Owed(entry.dated(), entry.qos(), entry.retain(), id, released.contains(id)));
+          }
+        };
+    unacknowledged.forEach(add);
+    waiting.forEach(entry -> add.accept(0, entry));
+    return owed;
   }
 
   /** Takes what an earlier run owed, before any connection. */
   void restore(Owed owed) {
     int entryBytes = ENTRY_BYTES + owed.dated().publication().packetBytes(owed.qos());
-    waiting.add(new Entry(owed.dated(), owed.qos(), owed.retain(), entryBytes));
+    Entry entry = new Entry(owed.dated(), owed.qos(), owed.retain(), entryBytes);
     bytes += entryBytes;
+    if (owed.packetId() == 0) {
+      waiting.add(entry);
+      return;
+    }
+    // The client may still hold later ones of QoS 2, which then come again under the same ids.
+    lastId = owed.qos() == 2 ? owed.packetId() : lastId;
+    unacknowledged.put(owed.packetId(), entry);
+    if (owed.released()) {
+      released.add(owed.packetId());
+    }
   }
 
   void noteGap(String group, String description) {
-    gaps.put(group, description);
+    gaps.note(group, description);
   }
 
   /** Returns false, and leaves it out, if the client is too far behind. */
@@ -188,6 +234,7 @@ final class Inbox {
     if (unacknowledged.remove(packetId) instanceof Entry entry) {
       revision++;
       bytes -= entry.bytes();
+      acknowledgedBytes += entry.bytes();
     }
   }
 
@@ -215,13 +262,20 @@ final class Inbox {
       tooLarge.accept(left.get());
       return;
     }
-    int packetId = entry.qos() == 0 ? 0 : takePacketId(entry);
-    write(to, withGap(to, left.get(), entry), entry, packetId, false);
+    Publication marked = gaps.mark(left.get(), entry.qos(), each -> fits(to, each, entry));
+    Entry sent =
+        new Entry(new Dated(marked, clock.getAsLong()), entry.qos(), entry.retain(), entry.bytes());
+    write(to, marked, sent, entry.qos() == 0 ? 0 : takePacketId(sent), false);
   }
 
   private void resend(Outlet to, int packetId) {
     Entry entry = Objects.requireNonNull(unacknowledged.get(packetId));
-    Publication publication = entry.dated().publication();
+    // What has been sent once must go again even if it has expired (MQTT-4.4.0-1).
+    Publication publication =
+        entry
+            .dated()
+            .at(clock.getAsLong())
+            .orElseGet(() -> entry.dated().publication().expiringIn(0));
     if (released.contains(packetId)) {
       release(to, packetId);
     } else if (fits(to, publication, entry)) {
@@ -230,18 +284,6 @@ final class Inbox {
       remove(packetId);
       tooLarge.accept(publication);
     }
-  }
-
-  private Publication withGap(Outlet to, Publication publication, Entry entry) {
-    if (gaps.isEmpty() || !(gaps.get(publication.group()) instanceof String gap)) {
-      return publication;
-    }
-    Publication marked = publication.with(new UserProperty(GAP, gap));
-    if (!fits(to, marked, entry)) {
-      return publication;
-    }
-    gaps.remove(publication.group());
-    return marked;
   }
 
   private static boolean fits(Outlet to, Publication publication, Entry entry) {
@@ -270,6 +312,7 @@ final class Inbox {
       lastId = lastId % LAST_PACKET_ID + 1;
     } while (unacknowledged.putIfAbsent(lastId, entry) != null);
     bytes += entry.bytes();
+    revision++;
     return lastId;
   }
 }

@@ -8,7 +8,6 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
-import java.util.function.Consumer;
 
 /**
  * For each group, the place up to which the sessions have been offered every kept message.
@@ -22,7 +21,8 @@ final class KeptCursors {
   private static final int MOST_IDS = 64 << 10;
 
   private final Groups groups;
-  private final Consumer<KeptMessage> missed;
+  private final Lanes lanes;
+  private final Sessions sessions;
   private final Set<String> followed = new HashSet<>();
   private final SequencedSet<String> passedOn = new LinkedHashSet<>();
 
@@ -31,12 +31,15 @@ final class KeptCursors {
 
   private boolean started;
 
-  /**
-   * @param missed takes the messages that come from the disk first
-   */
-  KeptCursors(Groups groups, Consumer<KeptMessage> missed) {
+  /** By group, a cursor before the bridge's own messages that their lane has yet to pass on. */
+  private final Map<String, Hold> holds = new HashMap<>();
+
+  private record Hold(String cursor, String lastId) {}
+
+  KeptCursors(Groups groups, Lanes lanes, Sessions sessions) {
     this.groups = groups;
-    this.missed = missed;
+    this.lanes = lanes;
+    this.sessions = sessions;
   }
 
   /** Goes on from an earlier run's cursors. Until this is called, nothing is followed. */
@@ -53,15 +56,19 @@ final class KeptCursors {
   }
 
   Map<String, String> copy() {
-    return Map.copyOf(cursors);
+    holds.entrySet().removeIf(each -> !lanes.of(each.getKey()).awaits(each.getValue().lastId));
+    Map<String, String> safe = new HashMap<>(cursors);
+    holds.forEach((group, hold) -> safe.put(group, hold.cursor));
+    return safe;
   }
 
   /** Takes what {@link Groups#follow} tells. */
   void on(KeptEvent event) {
     switch (event) {
       case KeptEvent.Arrived(KeptMessage message, String cursor) -> {
-        if (cursors.replace(message.group(), cursor) != null && isFirstStored(message)) {
-          missed.accept(message);
+        if (cursors.containsKey(message.group())) {
+          onLate(message);
+          cursors.put(message.group(), cursor);
         }
       }
       case KeptEvent.UpToDate(String group, String cursor) -> cursors.put(group, cursor);
@@ -70,13 +77,26 @@ final class KeptCursors {
     }
   }
 
-  /** An id that is not proved may be another member's way to silence the true message. */
-  boolean isFirstLive(KeptMessage message) {
-    return message.proved() ? isFirstStored(message) : !passedOn.contains(message.id());
+  /** Takes a message from the disk, by either way. */
+  void onLate(KeptMessage message) {
+    String group = message.group();
+    if (!lanes.of(group).awaits(message.id())) {
+      if (isFirst(message.id())) {
+        sessions.offerKept(Envelope.unwrap(message), message.id(), true);
+      }
+    } else if (cursors.get(group) instanceof String before) {
+      holds.merge(
+          group, new Hold(before, message.id()), (old, next) -> new Hold(old.cursor, next.lastId));
+    }
   }
 
-  boolean isFirstStored(KeptMessage message) {
-    boolean first = !started || passedOn.add(message.id());
+  /** An id that is not proved may be another member's way to silence the true message. */
+  boolean isFirstLive(KeptMessage message) {
+    return message.proved() ? isFirst(message.id()) : !passedOn.contains(message.id());
+  }
+
+  boolean isFirst(String id) {
+    boolean first = passedOn.add(id);
     if (passedOn.size() > MOST_IDS) {
       passedOn.removeFirst();
     }

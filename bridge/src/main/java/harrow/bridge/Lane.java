@@ -34,6 +34,7 @@ final class Lane {
   private final Window.Share window;
   private final LongSupplier clock;
   private final Runnable whenRoom;
+  private final OwnKept kept;
   private final FairQueue<Outgoing> waiting = new FairQueue<>();
 
   /** These three are by number. A publication is numbered as it first leaves. */
@@ -51,7 +52,14 @@ final class Lane {
   /**
    * @param whenRoom called when the window has gained room, which any lane may use
    */
-  Lane(String group, Groups groups, Window.Share window, LongSupplier clock, Runnable whenRoom) {
+  Lane(
+      String group,
+      Groups groups,
+      Window.Share window,
+      LongSupplier clock,
+      Runnable whenRoom,
+      OwnKept kept) {
+    this.kept = kept;
     this.group = group;
     this.run = Envelope.newRun();
     this.groups = groups;
@@ -105,6 +113,23 @@ final class Lane {
         .map(Publication::topic);
   }
 
+  boolean hasView() {
+    return view != null;
+  }
+
+  /** Whether the kept message with that id is its own, and it will see to its delivery here. */
+  boolean awaits(String id) {
+    return kept.has(id);
+  }
+
+  private void passOnKept() {
+    kept.passOnBefore(Math.min(firstOf(undelivered), firstOf(toResend)));
+  }
+
+  private static long firstOf(NavigableMap<Long, ?> byNumber) {
+    return byNumber.isEmpty() ? Long.MAX_VALUE : byNumber.firstKey();
+  }
+
   void onView(Event.View next) {
     view = next;
     goBack(undelivered);
@@ -119,6 +144,8 @@ final class Lane {
     // It is the first, unless another client of the node sent it or a refusal is on its way.
     for (var entry : undelivered.entrySet()) {
       if (entry.getValue().attempt().payload().equals(message.payload())) {
+        passOnKept();
+        kept.onDelivered(entry.getKey());
         unconfirmed.put(entry.getKey(), entry.getValue());
         undelivered.remove(entry.getKey());
         break;
@@ -152,11 +179,13 @@ final class Lane {
     while (!waiting.isEmpty()) {
       waiting.remove().verdict.complete(verdict);
     }
+    passOnKept();
   }
 
   void resume() {
     paused = false;
     advance();
+    passOnKept();
   }
 
   /** Only the outermost call works, or a long queue of refusals would overflow the stack. */
@@ -187,7 +216,12 @@ final class Lane {
       return;
     }
     outgoing
-        .attempt(groups, new Envelope.Id(run, number), viewId, clock.getAsLong())
+        .attempt(
+            groups,
+            new Envelope.Id(run, number),
+            viewId,
+            clock.getAsLong(),
+            id -> kept.onSaved(number, id, outgoing))
         .ifPresent(attempt -> {
           Copy copy =
               new Copy(

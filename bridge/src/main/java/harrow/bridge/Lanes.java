@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 
@@ -11,17 +12,25 @@ import java.util.stream.Collectors;
 final class Lanes {
   private final Groups groups;
   private final LongSupplier clock;
+  private final BiConsumer<String, Dated> subscribers;
   private final Window window = new Window();
   private final Map<String, Lane> byGroup = new LinkedHashMap<>();
 
-  Lanes(Groups groups, LongSupplier clock) {
+  /**
+   * @param subscribers takes, with their ids, the kept publications that were not delivered live
+   */
+  Lanes(Groups groups, LongSupplier clock, BiConsumer<String, Dated> subscribers) {
+    this.subscribers = subscribers;
     this.groups = groups;
     this.clock = clock;
   }
 
   Lane of(String group) {
     return byGroup.computeIfAbsent(
-        group, _ -> new Lane(group, groups, window.new Share(), clock, this::advance));
+        group,
+        _ ->
+            new Lane(
+                group, groups, window.new Share(), clock, this::advance, new OwnKept(subscribers)));
   }
 
   Set<String> undeliveredValues() {

@@ -45,6 +45,7 @@ final class Mirror {
 
   private final LongSupplier clock;
   private final Consumer<Publication> subscribers;
+  private final Consumer<Publication> oldClearings;
 
   /** The store's own limits bound these two. */
   private final NavigableMap<String, Version> values = new TreeMap<>();
@@ -53,7 +54,12 @@ final class Mirror {
   private final SequencedMap<String, Version> clearings = new LinkedHashMap<>();
   private boolean caughtUp;
 
-  Mirror(LongSupplier clock, Consumer<Publication> subscribers) {
+  /**
+   * @param oldClearings takes those of values that it never had, though an earlier mirror may have
+   */
+  Mirror(
+      LongSupplier clock, Consumer<Publication> subscribers, Consumer<Publication> oldClearings) {
+    this.oldClearings = oldClearings;
     this.clock = clock;
     this.subscribers = subscribers;
   }
@@ -159,6 +165,8 @@ final class Mirror {
       keep(version);
       if (isNews) {
         subscribers.accept(now(version));
+      } else if (now(version).isEmpty()) {
+        oldClearings.accept(now(version));
       }
     }
   }

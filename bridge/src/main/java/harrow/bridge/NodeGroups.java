@@ -4,6 +4,7 @@ import harrow.client.Client;
 import harrow.client.Event;
 import harrow.client.HarrowException;
 import harrow.client.KeptEvent;
+import harrow.client.KeptMessage;
 import harrow.client.Outcome;
 import harrow.client.Put;
 import harrow.client.Send;
@@ -13,9 +14,7 @@ import harrow.client.Will;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -84,21 +83,28 @@ final class NodeGroups implements Groups {
   }
 
   @Override
-  public boolean keeps() {
-    return keep.isPresent();
+  public Optional<Duration> keepFor() {
+    return keep;
   }
 
   @Override
-  public CompletableFuture<Outcome> keep(Send send, Optional<Duration> expiry, Runnable saved) {
-    if (keep.isEmpty()) {
-      return send(send);
-    }
-    Duration time = Collections.min(List.of(keep.get(), expiry.orElse(keep.get())));
+  public CompletableFuture<Optional<String>> log(String group, Consumer<KeptMessage> each) {
+    // The library waits for each, so that a long log needs no queue.
+    return answer(
+        client
+            .keeping()
+            .log(
+                group,
+                message -> CompletableFuture.runAsync(() -> each.accept(message), loop).join()));
+  }
+
+  @Override
+  public CompletableFuture<Outcome> keep(Send send, Duration time, Consumer<String> saved) {
     return client
         .keeping()
         .trySend(send.view().map(send::liveOnlyInView).orElse(send), time)
         .thenCompose(answer -> {
-          loop.execute(saved);
+          loop.execute(() -> saved.accept(answer.id()));
           return answer.outcome();
         })
         .handleAsync(

@@ -7,9 +7,11 @@ import harrow.client.Send;
 import harrow.client.Stamp;
 import io.netty.buffer.ByteBufUtil;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One publication on its way into its group, through as many attempts as that takes. */
@@ -77,8 +79,17 @@ final class Outgoing {
     return !awaitsDisk;
   }
 
-  /** Hands it to the node for that view alone, or else gives its verdict and returns nothing. */
-  Optional<Attempt> attempt(Groups groups, Envelope.Id id, String view, long nowMs) {
+  Dated dated() {
+    return new Dated(publication, publishedMs);
+  }
+
+  /**
+   * Hands it to the node for that view alone, or else gives its verdict and returns nothing.
+   *
+   * @param saved told the id under which it is kept, if it is
+   */
+  Optional<Attempt> attempt(
+      Groups groups, Envelope.Id id, String view, long nowMs, Consumer<String> saved) {
     if (kept) {
       verdict.complete(Verdict.SUCCESS);
       return Optional.empty();
@@ -96,7 +107,12 @@ final class Outgoing {
         publication.retain() ? storeRoomBytes(publication.topic(), claim) : Payload.MAX_BYTES;
     // A retained one that has expired still replaces the value before it.
     Publication going = left.orElseGet(publication::asClearing);
-    Payload payload = Envelope.wrap(going, id, roomBytes);
+    Optional<Duration> keep =
+        groups
+            .keepFor()
+            .filter(_ -> going.qos() == 1 && !going.retain())
+            .map(time -> Collections.min(List.of(time, going.lifetime().orElse(time))));
+    Payload payload = Envelope.wrap(going, id, roomBytes, keep.map(Duration::toSeconds).orElse(0L));
     Verdict size = checkSize(going, payload, roomBytes);
     if (!size.succeeded()) {
       verdict.complete(size);
@@ -107,16 +123,17 @@ final class Outgoing {
             payload,
             going.retain()
                 ? put(groups, payload, going, view)
-                : transmit(groups, send(payload, going).onlyInView(view), going)));
+                : transmit(groups, send(payload, going).onlyInView(view), keep, saved)));
   }
 
-  private CompletableFuture<Outcome> transmit(Groups groups, Send send, Publication going) {
-    if (going.qos() != 1 || !groups.keeps()) {
+  private CompletableFuture<Outcome> transmit(
+      Groups groups, Send send, Optional<Duration> keep, Consumer<String> saved) {
+    if (keep.isEmpty()) {
       return groups.send(send);
     }
     awaitsDisk = true;
     return groups
-        .keep(send, going.lifetime(), this::saved)
+        .keep(send, keep.get(), saved.andThen(_ -> saved()))
         .whenComplete((_, _) -> {
           awaitsDisk = false;
           if (kept) {

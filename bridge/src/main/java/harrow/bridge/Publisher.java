@@ -17,6 +17,12 @@ final class Publisher {
   private final Subscriber subscriber;
   private final Broker broker;
 
+  /**
+   * In MQTT 3.1.1 a refusal ends the connection, but only in its turn. The client then sends it
+   * again, so nothing that it publishes meanwhile may go ahead.
+   */
+  private boolean refusing;
+
   Publisher(Connection connection, Session session, Subscriber subscriber, Broker broker) {
     this.connection = connection;
     this.session = session;
@@ -49,13 +55,15 @@ final class Publisher {
 
   private void accept(Publication publication, int packetId) {
     Consumer<Verdict> answer = verdict -> answer(publication.qos(), packetId, verdict);
-    if (publication.qos() < 2) {
+    if (publication.qos() == 0) {
       var _ = broker.publish(session.clientId, publication, answer);
+    } else if (publication.qos() == 1) {
+      var _ = route(publication, answer);
     } else if (session.unreleased.get(packetId) instanceof CompletableFuture<Verdict> first) {
       // A second copy gets the answer of the first (MQTT-4.3.3-10).
       broker.outbox(session.clientId).add(publication, first, answer);
     } else {
-      CompletableFuture<Verdict> verdict = broker.publish(session.clientId, publication, answer);
+      CompletableFuture<Verdict> verdict = route(publication, answer);
       session.unreleased.put(packetId, verdict);
       var _ =
           verdict.thenAccept(given -> {
@@ -64,6 +72,20 @@ final class Publisher {
             }
           });
     }
+  }
+
+  private CompletableFuture<Verdict> route(Publication publication, Consumer<Verdict> answer) {
+    if (refusing && !broker.local().covers(publication.topic())) {
+      var refusal =
+          CompletableFuture.completedFuture(Verdict.failure("an earlier one was refused"));
+      broker.outbox(session.clientId).add(publication, refusal, answer);
+      return refusal;
+    }
+    CompletableFuture<Verdict> verdict = broker.publish(session.clientId, publication, answer);
+    var _ =
+        verdict.thenAccept(
+            given -> refusing |= !given.succeeded() && !connection.greeting().isV5());
+    return verdict;
   }
 
   private void answer(int qos, int packetId, Verdict verdict) {

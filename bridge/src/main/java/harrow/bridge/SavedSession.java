@@ -3,15 +3,18 @@ package harrow.bridge;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import harrow.client.Payload;
 import io.netty.handler.codec.mqtt.MqttQoS;
 import io.netty.handler.codec.mqtt.MqttSubscriptionOption;
 import io.netty.handler.codec.mqtt.MqttSubscriptionOption.RetainedHandlingPolicy;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * What outlasts the bridge of one session, and its form as JSON.
@@ -19,6 +22,8 @@ import java.util.Map;
  * @param groups those that the bridge must join for it
  * @param expiryMs how long it lasts once its client is away
  * @param awayUntilMs when it ends, or 0 while its client is connected
+ * @param postponed see {@link Postponed}
+ * @param values see {@link Session#values}
  */
 record SavedSession(
     String clientId,
@@ -26,8 +31,11 @@ record SavedSession(
     long expiryMs,
     long awayUntilMs,
     Map<String, MqttSubscriptionOption> filters,
-    List<Inbox.Owed> owed) {
-  private static final int VERSION = 1;
+    List<Inbox.Owed> owed,
+    String origin,
+    Map<String, Set<String>> postponed,
+    List<String> values) {
+  private static final int VERSION = 2;
   private static final Envelope.Id NO_ID = new Envelope.Id("saved", 0);
 
   static final ObjectMapper JSON =
@@ -54,7 +62,14 @@ record SavedSession(
   private record Filter(
       String filter, int qos, boolean noLocal, boolean retainAsPublished, int retainHandling) {}
 
-  private record Message(String group, byte[] envelope, long sinceMs, int qos, boolean retain) {}
+  private record Message(
+      String group,
+      byte[] envelope,
+      long sinceMs,
+      int qos,
+      boolean retain,
+      int packetId,
+      boolean released) {}
 
   private record Form(
       int version,
@@ -64,7 +79,10 @@ record SavedSession(
       long expiryMs,
       long awayUntilMs,
       List<Filter> filters,
-      List<Message> messages) {}
+      List<Message> messages,
+      String origin,
+      Map<String, Set<String>> postponed,
+      List<String> values) {}
 
   byte[] encode(Moment now) throws IOException {
     List<Filter> listed = new ArrayList<>();
@@ -82,15 +100,40 @@ record SavedSession(
       byte[] envelope = Envelope.wrap(publication, NO_ID, 0).bytes();
       messages.add(
           new Message(
-              publication.group(), envelope, each.dated().sinceMs(), each.qos(), each.retain()));
+              publication.group(),
+              envelope,
+              each.dated().sinceMs(),
+              each.qos(),
+              each.retain(),
+              each.packetId(),
+              each.released()));
     }
     return JSON.writeValueAsBytes(
-        new Form(VERSION, now, clientId, groups, expiryMs, awayUntilMs, listed, messages));
+        new Form(
+            VERSION,
+            now,
+            clientId,
+            groups,
+            expiryMs,
+            awayUntilMs,
+            listed,
+            messages,
+            origin,
+            postponed,
+            values));
   }
 
-  /** In doubt of how long the bridge was down, a session lives on and a message expires. */
-  static SavedSession decode(byte[] bytes, Moment now) throws IOException {
+  /**
+   * In doubt of how long the bridge was down, a session lives on and a message expires.
+   *
+   * @param shared the publications of the sessions before it, by their groups and envelopes
+   */
+  static SavedSession decode(byte[] bytes, Moment now, Map<List<?>, Publication> shared)
+      throws IOException {
     JsonNode tree = JSON.readTree(bytes);
+    if (tree.path("version").asInt() == 1) {
+      upgrade((ObjectNode) tree);
+    }
     if (tree.path("version").asInt() != VERSION) {
       throw new IOException("it is no session of version " + VERSION);
     }
@@ -109,15 +152,41 @@ record SavedSession(
     List<Inbox.Owed> owed = new ArrayList<>();
     for (Message each : form.messages) {
       Publication publication =
-          Envelope.unwrap(each.group, Payload.of(each.envelope)).publication();
+          shared.computeIfAbsent(
+              List.of(each.group, ByteBuffer.wrap(each.envelope)),
+              _ -> Envelope.unwrap(each.group, Payload.of(each.envelope)).publication());
       long sinceMs = each.sinceMs + shiftMs - now.mostSince(form.saved);
       owed.add(
-          new Inbox.Owed(new Dated(publication, sinceMs), Math.clamp(each.qos, 1, 2), each.retain));
+          new Inbox.Owed(
+              new Dated(publication, sinceMs),
+              Math.clamp(each.qos, 1, 2),
+              each.retain,
+              each.packetId,
+              each.released));
     }
     long untilMs =
         form.awayUntilMs == 0
             ? now.uptimeMs + form.expiryMs
             : form.awayUntilMs + shiftMs - now.leastSince(form.saved);
-    return new SavedSession(form.client, form.groups, form.expiryMs, untilMs, filters, owed);
+    return new SavedSession(
+        form.client,
+        form.groups,
+        form.expiryMs,
+        untilMs,
+        filters,
+        owed,
+        form.origin,
+        form.postponed,
+        form.values);
+  }
+
+  private static void upgrade(ObjectNode old) {
+    old.put("version", VERSION).put("origin", Envelope.newRun()).putArray("values");
+    old.putObject("postponed");
+    for (JsonNode message : old.path("messages")) {
+      if (message instanceof ObjectNode fields) {
+        fields.put("packetId", 0).put("released", false);
+      }
+    }
   }
 }

@@ -1,10 +1,14 @@
 package harrow.bridge;
 
 import io.netty.handler.codec.mqtt.MqttSubscriptionOption;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /** What MQTT keeps of a client, and may keep between its connections (5.0 section 4.1). */
@@ -21,7 +25,22 @@ final class Session {
   /** Its QoS 2 publications that it has not released, by their packet ids. */
   final Map<Integer, CompletableFuture<Verdict>> unreleased = new HashMap<>();
 
+  final Postponed postponed = new Postponed();
+
+  /** The retained topics whose values a stored session was last given, and not their clearings. */
+  final Set<String> values = new HashSet<>();
+
   private Runnable whenFull = () -> {};
+
+  /** Whether {@link #whenFull} is owed, or has run. */
+  private boolean overflowed;
+
+  private boolean toldOfOverflow;
+
+  /**
+   * A client that came back far behind may first acknowledge this much, or it would never drain.
+   */
+  private long graceBytes;
 
   /** Whether it has been connected before, and has missed nothing that it was owed since. */
   private boolean whole;
@@ -38,14 +57,18 @@ final class Session {
   /**
    * Begins a connection, and returns its Session Present. A session that has missed something is
    * called new, which is how MQTT can say so, but it still gets all that was kept for it.
+   *
+   * @param unheard the groups that the bridge is out of, and of which it so goes on missing
+   *     messages
    */
-  boolean resume() {
+  boolean resume(List<String> unheard) {
     boolean present = whole;
     if (!present) {
       unreleased.clear();
       inbox.forgetPacketIds();
     }
-    whole = true;
+    whole = unheard.stream().noneMatch(subscriptions::needs);
+    graceBytes = inbox.isBehind() ? inbox.acknowledgedBytes() + Inbox.MOST_BYTES / 2 : 0;
     return present;
   }
 
@@ -70,17 +93,62 @@ final class Session {
 
   void whenFull(Runnable action) {
     whenFull = action;
+    overflowed = false;
+    toldOfOverflow = false;
+    graceBytes = 0;
   }
 
   /** The bridge is out of the group, and hears nothing of it for a while. */
   void lost(String group) {
     if (subscriptions.needs(group)) {
-      whole = false;
+      missed();
+    }
+  }
+
+  void missed() {
+    whole = false;
+    changes++;
+  }
+
+  void offer(Publication publication) {
+    offer(publication, () -> false);
+  }
+
+  /** A late one also waits for those before it. A live one may overtake them, as at any client. */
+  void offerKept(Publication publication, String id, boolean late) {
+    String group = publication.group();
+    boolean waits =
+        !inbox.hasRoomForKept()
+            || (postponed.groups().contains(group) && (late || inbox.isBehind()));
+    offer(publication, () -> waits && postponed.add(group, id));
+  }
+
+  /** Takes a kept message if it has postponed it. Returns false if it still has no room. */
+  boolean refill(Publication publication, String id) {
+    if (!postponed.of(publication.group()).contains(id)) {
+      return true;
+    }
+    if (!inbox.hasRoomForKept()) {
+      return false;
+    }
+    postponed.remove(publication.group(), id);
+    changes++;
+    offer(publication);
+    return true;
+  }
+
+  /** Those of these that it has not been given are no longer on the node's disk. */
+  void onNotHeld(String group, Set<String> sought) {
+    if (!Collections.disjoint(postponed.of(group), sought)) {
+      sought.forEach(id -> postponed.remove(group, id));
+      changes++;
+      inbox.noteGap(group, "expired");
+      overflow();
     }
   }
 
   /** Sends one copy, at the highest QoS of the subscriptions that want it (MQTT-3.3.4-2). */
-  void offer(Publication publication) {
+  private void offer(Publication publication, BooleanSupplier postpone) {
     boolean own = publication.origin().equals(origin);
     int qos = -1;
     boolean retain = false;
@@ -90,8 +158,10 @@ final class Session {
         retain |= publication.retain() && option.isRetainAsPublished();
       }
     }
-    if (qos >= 0 && !inbox.add(publication, Math.min(qos, publication.qos()), retain)) {
-      overflow();
+    if (qos >= 0 && postpone.getAsBoolean()) {
+      changes++;
+    } else if (qos >= 0) {
+      onOffered(publication, inbox.add(publication, Math.min(qos, publication.qos()), retain));
     }
   }
 
@@ -104,15 +174,37 @@ final class Session {
 
   void sendRetained(List<Publication> retained, int qos) {
     for (Publication publication : retained) {
-      if (!inbox.addRetained(publication, Math.min(qos, publication.qos()))) {
-        overflow();
-      }
+      onOffered(publication, inbox.addRetained(publication, Math.min(qos, publication.qos())));
     }
   }
 
+  private void onOffered(Publication publication, boolean taken) {
+    if (!taken) {
+      inbox.noteGap(publication.group(), "slow");
+      overflow();
+    } else if (publication.retain() && isStored()) {
+      String topic = publication.topic();
+      changes += (publication.isEmpty() ? values.remove(topic) : values.add(topic)) ? 1 : 0;
+    }
+  }
+
+  /** A PUBACK, a PUBCOMP, or a PUBREC that refuses. */
+  void completed(int packetId) {
+    inbox.completed(packetId);
+    tellOfOverflow();
+  }
+
   private void overflow() {
-    if (whole) {
-      whole = false;
+    whole = false;
+    overflowed = true;
+    tellOfOverflow();
+  }
+
+  private void tellOfOverflow() {
+    if (overflowed
+        && !toldOfOverflow
+        && (inbox.acknowledgedBytes() >= graceBytes || !inbox.isBehind())) {
+      toldOfOverflow = true;
       whenFull.run();
     }
   }

@@ -18,6 +18,7 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -51,10 +52,11 @@ final class SessionFiles implements AutoCloseable {
   /** A file that cannot be read is set aside, and its client begins a new session. */
   List<SavedSession> read(Moment now, Consumer<String> log) throws IOException {
     List<SavedSession> sessions = new ArrayList<>();
+    Map<List<?>, Publication> shared = new HashMap<>();
     try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "*.json")) {
       for (Path file : files) {
         try {
-          sessions.add(SavedSession.decode(Files.readAllBytes(file), now));
+          sessions.add(SavedSession.decode(Files.readAllBytes(file), now, shared));
         } catch (IOException | IllegalArgumentException e) {
           Path aside = Files.move(file, Path.of(file + ".unreadable"), ATOMIC_MOVE);
           log.accept("a session cannot be read, and is now " + aside + ": " + e.getMessage());

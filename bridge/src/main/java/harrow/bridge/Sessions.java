@@ -1,9 +1,12 @@
 package harrow.bridge;
 
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The sessions of the clients that are connected, and those that are kept for clients away. */
@@ -12,6 +15,9 @@ final class Sessions {
   private static final int MOST_AWAY = 10_000;
 
   private static final long MOST_AWAY_BYTES = 128 << 20;
+
+  /** A body that many hold counts once. To find those, every message is looked at this often. */
+  private static final long WEIGH_MS = 1000;
 
   private record Away(Session session, long untilMs) {}
 
@@ -22,6 +28,8 @@ final class Sessions {
 
   /** A copy to iterate over, since a delivery can end a session. */
   private @Nullable List<Session> all;
+
+  private long weighAtMs = Long.MIN_VALUE;
 
   Sessions(Broker broker) {
     this.broker = broker;
@@ -34,6 +42,10 @@ final class Sessions {
       }
       discard(kept);
     }
+    return create(clientId, run + "/" + clientId);
+  }
+
+  private Session create(String clientId, String origin) {
     Inbox inbox =
         new Inbox(
             broker::nowMs,
@@ -41,7 +53,7 @@ final class Sessions {
                 broker.log(
                     "%s is not sent a message on %s: it is over that client's Maximum Packet Size"
                         .formatted(clientId, publication.topic())));
-    Session session = new Session(clientId, run + "/" + clientId, inbox);
+    Session session = new Session(clientId, origin, inbox);
     byClient.put(clientId, session);
     all = null;
     return session;
@@ -67,17 +79,24 @@ final class Sessions {
         session.expiryMs(),
         away.get(session.clientId) instanceof Away gone ? gone.untilMs() : 0,
         session.subscriptions.copy(),
-        session.inbox.owed());
+        session.inbox.owed(),
+        session.origin,
+        session.postponed.copy(),
+        List.copyOf(session.values));
   }
 
   /** Takes the sessions of an earlier run. Each has missed whatever came while no bridge ran. */
   void restore(List<SavedSession> sessions) {
     for (SavedSession saved : sessions) {
       if (saved.awayUntilMs() > broker.nowMs()) {
-        Session session = open(saved.clientId(), true);
+        Session session = create(saved.clientId(), saved.origin());
         session.expireAfter(saved.expiryMs());
         saved.filters().forEach(session.subscriptions::add);
         saved.owed().forEach(session.inbox::restore);
+        saved
+            .postponed()
+            .forEach((group, ids) -> ids.forEach(id -> session.postponed.add(group, id)));
+        session.values.addAll(saved.values());
         away.put(session.clientId, new Away(session, saved.awayUntilMs()));
         for (String group : saved.groups()) {
           session.inbox.noteGap(group, "rejoin");
@@ -98,8 +117,22 @@ final class Sessions {
     all().forEach(session -> session.offer(publication));
   }
 
+  void offerKept(Publication publication, String id, boolean late) {
+    all().forEach(session -> session.offerKept(publication, id, late));
+  }
+
+  /** A clearing that is no news to the bridge, for those who had the value before it was away. */
+  void offerOldClearing(Publication clearing) {
+    all().stream()
+        .filter(session -> session.values.contains(clearing.topic()))
+        .forEach(session -> session.offer(clearing));
+  }
+
   void tick() {
     long nowMs = broker.nowMs();
+    boolean weighing = nowMs >= weighAtMs && mayBeTooLarge();
+    weighAtMs = weighing ? nowMs + WEIGH_MS : weighAtMs;
+    Set<byte[]> bodies = Collections.newSetFromMap(new IdentityHashMap<>());
     int count = 0;
     long bytes = 0;
     for (Away each : List.copyOf(away.reversed().values())) {
@@ -108,7 +141,7 @@ final class Sessions {
         discard(session);
         continue;
       }
-      bytes += session.inbox.bytes() + session.subscriptions.bytes() + session.origin.length();
+      bytes += weighing ? session.inbox.bytesBeside(bodies) + ownBytes(session) : 0;
       if (++count > MOST_AWAY || bytes > MOST_AWAY_BYTES) {
         broker.log(
             "discarded %s's session: 10,000 sessions or 128 MiB are kept for clients that are away"
@@ -116,6 +149,20 @@ final class Sessions {
         discard(session);
       }
     }
+  }
+
+  private boolean mayBeTooLarge() {
+    return away.values().stream()
+            .mapToLong(each -> each.session().inbox.bytes() + ownBytes(each.session()))
+            .sum()
+        > MOST_AWAY_BYTES;
+  }
+
+  private static long ownBytes(Session session) {
+    return session.subscriptions.bytes()
+        + session.postponed.bytes()
+        + (long) Postponed.ENTRY_BYTES * session.values.size()
+        + session.origin.length();
   }
 
   private void discard(Session session) {

@@ -164,6 +164,11 @@ final class Subscriber {
         });
   }
 
+  /** Whether a SUBSCRIBE has yet to take effect. */
+  boolean isWaiting() {
+    return !awaited.isEmpty();
+  }
+
   boolean shunsOwn(String topic) {
     return session.subscriptions.matching(topic).stream()
             .anyMatch(MqttSubscriptionOption::isNoLocal)

@@ -1,19 +1,23 @@
 package harrow.bridge;
 
 import static harrow.bridge.Rig.ACCEPTED;
+import static harrow.bridge.Rig.FOR_A_MINUTE;
+import static harrow.bridge.Rig.STORED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harrow.client.Event;
 import harrow.client.KeptEvent;
 import harrow.client.KeptMessage;
 import harrow.client.Payload;
+import harrow.client.StoreEvent;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -24,8 +28,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Sessions that outlast the bridge. */
 class AutosaveTest {
-  private static final String STORED = "100d 00044d515454 04 00 0000 000161";
-  private static final String FOR_A_MINUTE = "1013 00044d515454 05 00 0000 05 110000003c 000161";
   private static final long START_MS = 1_000_000;
 
   @TempDir private Path state;
@@ -61,7 +63,7 @@ class AutosaveTest {
   }
 
   @Test
-  void aQos2MessageThatItHasReceivedIsNotSentAgain() throws IOException {
+  void aQos2MessageThatItHasReceivedIsReleasedAndNotSentAgain() throws IOException {
     rig.say(STORED + "8206 0001 000167 02");
     rig.deliver("{\"mqtt\":\"g\",\"text\":\"1\",\"qos\":2}");
     rig.deliver("{\"mqtt\":\"g\",\"data\":\"/wo=\",\"qos\":2}");
@@ -70,7 +72,7 @@ class AutosaveTest {
 
     start();
 
-    assertThat(rig.say(STORED)).isEqualTo(ACCEPTED + "34070001670001ff0a");
+    assertThat(rig.say(STORED)).isEqualTo(ACCEPTED + "62020001" + "3c070001670002ff0a");
   }
 
   /**
@@ -110,6 +112,78 @@ class AutosaveTest {
 
     assertThat(rig.broker.sessions().all()).hasSize(left);
     assertThat(filesEndingIn(".json")).hasSize(left);
+  }
+
+  @Test
+  void aClientThatShunsItsOwnMessagesHearsNoneAfterARestart() throws IOException {
+    rig.say(FOR_A_MINUTE + "8207 0001 00 000167 05" + "3207 000167 0001 00 31");
+    Payload own = rig.sent.getFirst().payload();
+    stop();
+
+    start();
+    rig.broker.on(Rig.message(Rig.OTHER, own));
+    assertThat(rig.say(FOR_A_MINUTE)).doesNotContain("000167");
+  }
+
+  @Test
+  void aValueThatWasClearedMeanwhileIsClearedForIt() throws IOException {
+    rig.say(STORED + "8206 0001 000167 01");
+    rig.broker.on(MissedTest.value("g", "1", "on"));
+    rig.broker.on(new StoreEvent.CaughtUp("g"));
+    rig.say("40020001");
+    stop();
+
+    start();
+    rig.broker.on(MissedTest.value("g", "2", ""));
+    rig.broker.on(new StoreEvent.CaughtUp("g"));
+    assertThat(rig.say(STORED)).isEqualTo(ACCEPTED + "32050001670001");
+  }
+
+  @Test
+  void aGroupThatTheDeviceHasLeftIsNotJoinedAgain() throws IOException {
+    rig.say(STORED + "8206 0001 000167 01" + "e000");
+    stop();
+    rig.broker.on(new Event.Left("g", "resigned", true));
+    stop();
+
+    start();
+    assertThat(rig.joined).isEmpty();
+  }
+
+  @Test
+  void aSessionOfTheFirstVersionOpens() throws IOException {
+    rig.say(STORED);
+    stop();
+    try (var old = getClass().getResourceAsStream("/session-of-version-1.json")) {
+      Files.write(filesEndingIn(".json").getFirst(), old.readAllBytes());
+    }
+
+    start();
+    rig.deliver("2");
+    assertThat(rig.say(STORED)).isEqualTo(ACCEPTED + "3206000167000131" + "3206000167000232");
+  }
+
+  @Test
+  void keptMessagesBeyondItsRoomWaitOnTheNodesDisk() throws IOException {
+    rig.say(STORED + "8206 0001 000167 01" + "e000");
+    List<KeptMessage> messages = new ArrayList<>();
+    for (int i = 0; i < 500; i++) {
+      Payload text = new Payload.Text("%-50000s".formatted("<" + i + ">"));
+      messages.add(Rig.kept("b." + i, text, true, Duration.ofHours(1)));
+      rig.broker.on(new KeptEvent.Arrived(messages.getLast(), ""));
+    }
+    stop();
+
+    start();
+    rig.disk.addAll(messages);
+    StringBuilder heard = new StringBuilder(rig.say(STORED).replace("2020", ""));
+    for (int packetId = 1; packetId <= 500; packetId++) {
+      rig.pass(1);
+      heard.append(rig.say("4002%04x".formatted(packetId)).replace("2020", ""));
+    }
+    assertThat(heard.toString())
+        .containsSubsequence(
+            IntStream.range(0, 500).mapToObj(i -> Rig.hex("<" + i + ">")).toList());
   }
 
   @Test
@@ -220,18 +294,7 @@ class AutosaveTest {
   }
 
   private static KeptMessage kept(String text, boolean proved) {
-    return new KeptMessage(
-        "g",
-        "b." + text,
-        "b",
-        proved,
-        Instant.EPOCH,
-        Instant.EPOCH,
-        false,
-        Duration.ofHours(1),
-        Optional.empty(),
-        Optional.empty(),
-        new Payload.Text(text));
+    return Rig.kept("b." + text, new Payload.Text(text), proved, Duration.ofHours(1));
   }
 
   private void stop() {

@@ -3,6 +3,7 @@ package harrow.bridge;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import harrow.client.Event;
+import harrow.client.KeptMessage;
 import harrow.client.Member;
 import harrow.client.Outcome;
 import harrow.client.Payload;
@@ -16,6 +17,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -32,6 +35,9 @@ class Rig implements Groups {
   static final String ANONYMOUS = "100c 00044d515454 04 02 0000 0000";
   static final String WITH_WILL = "1013 00044d515454 04 0e 0000 000161 000167 000177";
   static final String ACCEPTED = "20020000";
+  static final String STORED = "100d 00044d515454 04 00 0000 000161";
+  static final String FOR_A_MINUTE = "1013 00044d515454 05 00 0000 05 110000003c 000161";
+  static final String RESUMED = "20020100";
   static final String NO_NODE = "the node is not running";
   static final Outcome STABLE = new Outcome.Stable("v", 1, List.of());
   static final Member ME = Member.parse("a/1");
@@ -66,6 +72,8 @@ class Rig implements Groups {
   /** The body of each send and put, and "fire" or "discard" for each release, in order. */
   final List<String> requests = new ArrayList<>();
 
+  final List<KeptMessage> disk = new ArrayList<>();
+  Optional<Duration> keepFor = Optional.empty();
   final Broker broker;
   CompletableFuture<Optional<String>> claimed = CompletableFuture.completedFuture(Optional.empty());
   long nowMs;
@@ -206,6 +214,39 @@ class Rig implements Groups {
   @Override
   public CompletableFuture<Outcome> send(Send send) {
     return note(new Sent(send, null, null, new CompletableFuture<>()));
+  }
+
+  @Override
+  public Optional<Duration> keepFor() {
+    return keepFor;
+  }
+
+  @Override
+  public CompletableFuture<Outcome> keep(Send send, Duration time, Consumer<String> saved) {
+    CompletableFuture<Outcome> outcome = send(send);
+    saved.accept("a." + sent.getLast().body());
+    return outcome;
+  }
+
+  @Override
+  public CompletableFuture<Optional<String>> log(String group, Consumer<KeptMessage> each) {
+    disk.forEach(each);
+    return CompletableFuture.completedFuture(Optional.empty());
+  }
+
+  static KeptMessage kept(String id, Payload payload, boolean proved, Duration left) {
+    return new KeptMessage(
+        "g",
+        id,
+        "b",
+        proved,
+        Instant.EPOCH,
+        Instant.EPOCH,
+        false,
+        left,
+        Optional.empty(),
+        Optional.empty(),
+        payload);
   }
 
   @Override

@@ -9,8 +9,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Sessions that outlast their connections, and QoS 2. */
 class SessionsTest extends Rig {
-  private static final String STORED = "100d 00044d515454 04 00 0000 000161";
-  private static final String RESUMED = "20020100";
   private static final String AT_QOS_2 = "3408 0003672f78 0007 31";
 
   @Test

@@ -1,0 +1,47 @@
+package harrow.bridge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.client.KeptEvent;
+import harrow.client.KeptMessage;
+import harrow.client.Outcome;
+import harrow.client.StoreEvent;
+import java.time.Duration;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** A bridge that keeps QoS 1 for twenty seconds. */
+class KeptTest extends Rig {
+  KeptTest() {
+    keepFor = Optional.of(Duration.ofSeconds(20));
+  }
+
+  @Test
+  void aLateMessageLosesOnlyTheTimeForWhichItWasKept() {
+    say(CONNECT_5 + packet("32", "000167 0001 05 0200000064 31"));
+    Rig far = new Rig();
+    far.say(CONNECT_5 + "8207 0001 00 000167 01");
+    far.broker.on(late(sent.getFirst()));
+    assertThat(far.heard()).endsWith("02%08x31".formatted(100 - 5));
+  }
+
+  @Test
+  void oneThatAViewLeftUndeliveredKeepsItsPlaceAtItsOwnBridge() {
+    say(CONNECT_3 + subscribe("g"));
+    broker.on(new StoreEvent.CaughtUp("g"));
+    say("3306 000167 0001 31" + "3206 000167 0002 32" + "3306 000167 0003 33");
+    view("g", "next");
+    sent.get(1).outcome().complete(new Outcome.Unknown());
+    broker.on(late(sent.get(1)));
+    echo(sent.get(3));
+    echo(sent.get(4));
+    broker.on(late(sent.get(1)));
+    pass(1000);
+    assertThat(heard()).isEqualTo(publish("g", "1") + publish("g", "2") + publish("g", "3"));
+  }
+
+  private static KeptEvent late(Sent own) {
+    KeptMessage message = kept("a." + own.body(), own.payload(), true, Duration.ofSeconds(15));
+    return new KeptEvent.Arrived(message, "");
+  }
+}

@@ -1,0 +1,11 @@
+# B607: a subscriber was left with a value that had been cleared
+
+**Found by** the `mqtt` tester, a model.
+
+**How it showed.** An alarm was cleared while the bridge was stopped. The stored session got "on", and never the clearing.
+
+**Cause.** A new mirror announces no clearing of a value that it never had.
+
+**Fix.** A stored session remembers the topics whose values it was given, and is sent their clearings. To send it all clearings would repeat thousands at every restart.
+
+**Test.** `MissedTest.aClearingThatCameWhileTheNodeWasAwayReachesThoseWhoHadTheValue`; `AutosaveTest.aValueThatWasClearedMeanwhileIsClearedForIt`.
