@@ -7,6 +7,5 @@
 **Cause.** SQLite writes its commit record before it syncs, and finds it at the next opening. Every failed commit was taken for undone.
 
 **Fix.** A failed commit is in doubt unless its write was refused, and its requests end `unknown` with a `reason`. The neighbours are offered whatever was kept.
-A connection also begins a log of its own, so nothing confirmed follows pages that Linux may have dropped. That part is from reading: no power was cut.
 
 **Test.** `FailingDiskTest.whatAFailedSyncMayHaveSavedIsNotCalledRefused`, and `DiskIT.aPutWhoseSyncFailsIsNotCalledRefused` with a real failing sync.

@@ -11,6 +11,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One real node, whose disk fills, fails a sync or is restored. */
 @Timeout(180)
@@ -58,6 +60,24 @@ class DiskIT {
         .doesNotContain("refused");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStoreOnAReadOnlyDiskIsRead(boolean killed) {
+    start("");
+    ask(put("early", "\"text\":\"v\""));
+    if (killed) {
+      ana.node.kill();
+    } else {
+      stop();
+    }
+    ana.run("mount -o remount,bind,ro /run/disk");
+    start("");
+    assertThat(watchAndPut()).contains("\"early\"", "refused", "read-only");
+
+    ana.run("mount -o remount,bind,rw /run/disk");
+    assertThat(ask(put("late", "\"text\":\"v\""))).contains("stored");
+  }
+
   @Test
   void theManualsStepsBackUpAndRestore() throws Exception {
     List<String> steps =
@@ -76,12 +96,14 @@ class DiskIT {
 
     ana.run(steps.getLast());
     start("");
-    assertThat(
-            ask(
-                "echo '{\"op\":\"watch\",\"group\":\"ops\"}'; sleep 2; "
-                    + put("new", "\"text\":\"v\"")))
+    assertThat(watchAndPut())
         .contains("\"early\"", "snapshot_end", "stored")
         .doesNotContain("\"late\"", "watch_failed");
+  }
+
+  private String watchAndPut() {
+    String watch = "echo '{\"op\":\"watch\",\"group\":\"ops\"}'";
+    return ask(watch + "; sleep 2; " + put("new", "\"text\":\"v\""));
   }
 
   private void start(String prefix) {

@@ -18,7 +18,6 @@ import harrow.protocol.kept.LivePost;
 import harrow.protocol.store.Authors;
 import harrow.protocol.store.LiveRecord;
 import harrow.protocol.store.RecordKind;
-import harrow.protocol.store.Replicas;
 import harrow.protocol.wire.MalformedException;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -41,6 +40,7 @@ final class StoreDesk implements Bulk.Listener {
   final Pages pages = new Pages(this);
 
   private final StoreRequests requests = new StoreRequests(this);
+  private final Inheritance inheritance = new Inheritance(this);
   private final Bulk bulk;
   private final Authors authors;
   private final Entropy entropy;
@@ -77,25 +77,7 @@ final class StoreDesk implements Bulk.Listener {
     knowsItsGroups = !store.mayHoldRecords();
     if (!knowsItsGroups) {
       followRevocations();
-      // As a write, it comes before this run's first claim.
-      store.write(
-          Replicas::claimsByGroup,
-          answer ->
-              answer.match(
-                  found -> {
-                    found.forEach(this::resume);
-                    knowsItsGroups = true;
-                  },
-                  _ -> {}));
-    }
-  }
-
-  private void resume(String group, List<Long> claims) {
-    outputs.changed(group);
-    bulk.open(group);
-    if (!claims.isEmpty()) {
-      engage(group).wills.inherit(claims);
-      wake();
+      inheritance.read();
     }
   }
 
@@ -217,7 +199,7 @@ final class StoreDesk implements Bulk.Listener {
       wake();
     }
     if (nowUs >= dueUs) {
-      dueUs = NEVER;
+      dueUs = inheritance.advance(nowUs);
       for (GroupStore at : List.copyOf(groups.values())) {
         long nextUs = at.advance(nowUs);
         dueUs = Math.min(dueUs, nextUs);

@@ -89,6 +89,7 @@ final class Wills implements Outlet {
   private long aloneUntilUs;
   private long lookUs = NEVER;
   private long renewUs = NEVER;
+  private long rejoinUs = NEVER;
   private long lingerUntilUs;
   private int wills;
   private @Nullable Session session;
@@ -192,7 +193,10 @@ final class Wills implements Outlet {
 
   /** Takes over the claims that an earlier run left on the disk. */
   void inherit(List<Long> ids) {
-    inherited = ids;
+    Set<Long> earlier = new LinkedHashSet<>(ids);
+    earlier.removeAll(endings.keySet());
+    held().forEach(claim -> earlier.remove(claim.id));
+    inherited = List.copyOf(earlier);
     aloneUntilUs = desk.nowUs() + AWAIT_COMPANY_US;
     lookUs = desk.nowUs();
   }
@@ -208,7 +212,11 @@ final class Wills implements Outlet {
 
   private void attempt(Ending ending) {
     endings.put(ending.id, ending);
-    if (ending.fire && !barred) {
+    if (ending.fire && barred) {
+      retry(ending);
+      return;
+    }
+    if (ending.fire) {
       long firedUs = ending.firedUs;
       write(
           claims -> {
@@ -280,7 +288,7 @@ final class Wills implements Outlet {
     while (retries.peek() instanceof Ending first && first.retryUs <= nowUs) {
       attempt(retries.remove());
     }
-    if (nowUs >= lookUs) {
+    if (nowUs >= lookUs && !barred) {
       fireInheritedOnceInStep(nowUs < aloneUntilUs);
     }
     if (nowUs >= renewUs) {
@@ -290,7 +298,11 @@ final class Wills implements Outlet {
     if (lingerUntilUs == NEVER && hasCompany) {
       lingerUntilUs = nowUs + LINGER_US;
     }
-    if (wills > 0 || !inherited.isEmpty()) {
+    if (nowUs >= rejoinUs) {
+      rejoinUs = NEVER;
+      joined = false;
+    }
+    if (wills > 0 || !inherited.isEmpty() || (barred && !endings.isEmpty())) {
       join();
     } else if (session != null && endings.isEmpty() && nowUs >= lingerUntilUs) {
       desk.disconnect(session);
@@ -300,7 +312,9 @@ final class Wills implements Outlet {
       barred = false;
     }
     long nextUs =
-        Math.min(Math.min(lookUs, renewUs), lingerUntilUs > nowUs ? lingerUntilUs : NEVER);
+        Math.min(
+            Math.min(barred ? rejoinUs : lookUs, renewUs),
+            lingerUntilUs > nowUs ? lingerUntilUs : NEVER);
     return retries.peek() instanceof Ending first ? Math.min(nextUs, first.retryUs) : nextUs;
   }
 
@@ -330,7 +344,7 @@ final class Wills implements Outlet {
     desk.store.read(
         replicas -> replicas.of(group).isInStep(needsCompany),
         answer -> {
-          if (Objects.equals(answer.value(), true) || barred) {
+          if (Objects.equals(answer.value(), true) && !barred) {
             inherited.forEach(id -> attempt(new Ending(id, 0, true, _ -> {})));
             inherited = List.of();
           } else {
@@ -368,11 +382,18 @@ final class Wills implements Outlet {
   public void tell(Notice notice) {
     switch (notice) {
       case Notice.Outcome outcome -> outcomes.add(outcome);
-      case Notice.View view -> hasCompany = view.view().members().size() > 1;
+      case Notice.View view -> {
+        hasCompany = view.view().members().size() > 1;
+        aloneUntilUs = barred ? desk.nowUs() + AWAIT_COMPANY_US : aloneUntilUs;
+        barred = false;
+      }
       // A resignation puts every client out, so the wills that it fires need a new visit.
       case Notice.Left _ -> joined = false;
-      // The node has lost its grant, so the wills can never be sent.
-      case Notice.Rejected _ -> barred = !desk.isStopping();
+      // The node may yet get its grant back, or room for another group.
+      case Notice.Rejected _ -> {
+        barred = !desk.isStopping();
+        rejoinUs = barred ? desk.nowUs() + RETRY_US : NEVER;
+      }
       default -> {
         return;
       }

@@ -76,6 +76,9 @@ final class Database {
       exists = true;
       onReplaced();
     }
+    if (open != null && open.files.haveBecomeWritable()) {
+      close();
+    }
     try {
       var _ = epochUs();
     } catch (StorageFailure _) {

@@ -42,6 +42,7 @@ final class DatabaseFiles {
   private final FileChannel channel;
 
   private final @Nullable Object fileKey;
+  private final boolean wereWritable;
 
   /** The marks that this connection may have left in either. */
   private final Set<Integer> marks = new HashSet<>();
@@ -63,8 +64,27 @@ final class DatabaseFiles {
       DirectorySync.force(directory);
       DirectorySync.force(directory.resolve(".."));
     }
+    wereWritable = areWritable();
     fileKey = keyOf(file);
     channel = FileChannel.open(file);
+  }
+
+  /**
+   * On a read-only disk SQLite can neither lock the file nor make a log, and must be told to do
+   * without.
+   */
+  String uri() {
+    String readOnly = Files.exists(log) ? "?mode=ro&vfs=unix-none" : "?mode=ro&immutable=1";
+    return file.toUri().toASCIIString() + (wereWritable ? "" : readOnly);
+  }
+
+  boolean haveBecomeWritable() {
+    return !wereWritable && areWritable();
+  }
+
+  private boolean areWritable() {
+    return Files.isWritable(file)
+        && Files.isWritable(Files.exists(log) ? log : file.resolveSibling(""));
   }
 
   /** Returns the new name of a log that was another file's. */

@@ -73,7 +73,7 @@ final class OpenDatabase implements AutoCloseable {
       }
       Properties options = new Properties();
       options.setProperty("jdbc.get_generated_keys", "false");
-      connection = JDBC.createConnection(JDBC.PREFIX + file.toUri().toASCIIString(), options);
+      connection = JDBC.createConnection(JDBC.PREFIX + files.uri(), options);
       OpenDatabase opened = new OpenDatabase(file, files, connection, random);
       opened.setUp();
       return opened;

@@ -19,11 +19,12 @@ import java.util.function.LongSupplier;
 
 /** A real store whose work is done whenever the node polls it, on a clock that the test turns. */
 public final class InlineStore implements Store, AutoCloseable {
-  /** What becomes of a commit that has anything to write. */
+  /** The first two strike each commit that has anything to write. */
   public enum Fault {
-    NONE,
     FULL,
-    SYNC_FAILS
+    SYNC_FAILS,
+    UNREADABLE,
+    NONE
   }
 
   public Fault fault = Fault.NONE;
@@ -69,6 +70,9 @@ public final class InlineStore implements Store, AutoCloseable {
 
     @Override
     public List<String> groups() {
+      if (fault == Fault.UNREADABLE) {
+        throw new StorageFailure(fault.name(), null);
+      }
       return storage.groups();
     }
 

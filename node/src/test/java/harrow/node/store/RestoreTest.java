@@ -64,6 +64,26 @@ class RestoreTest extends KeptCamp {
     assertThat(bo.warnings).isEmpty();
   }
 
+  /** After a failed sync, a page of the old log may be in memory and never reach the disk. */
+  @Test
+  void noConnectionWritesOnInTheLogOfAnEarlierOne() throws IOException {
+    bo.putMany("k", 50, "x".repeat(10_000));
+    Path log = Path.of(bo.file() + "-wal");
+    Map<Path, byte[]> atTheFailure = filesOfBo();
+    bo.kill();
+    write(atTheFailure);
+    bo.start();
+    bo.put("confirmed", "v");
+
+    Map<Path, byte[]> atThePowerCut = filesOfBo();
+    int lastByte = atTheFailure.get(log).length - 1;
+    atThePowerCut.get(log)[lastByte] ^= 1;
+    bo.kill();
+    write(atThePowerCut);
+    bo.start();
+    assertThat(bo.values()).hasSize(51);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aRestoreUnderTheRunningNodeIsNoticedBeforeMoreIsConfirmed(boolean inPlace)

@@ -1,0 +1,47 @@
+package harrow.node.clients;
+
+import static harrow.protocol.station.Agenda.NEVER;
+import static harrow.protocol.station.Agenda.SECOND;
+
+import harrow.protocol.store.Replicas;
+import java.util.List;
+
+/** Takes up the groups and claims that an earlier run has left, as soon as the disk allows. */
+final class Inheritance {
+  private static final long RETRY_US = 2 * SECOND;
+
+  private final StoreDesk desk;
+  private long retryUs = NEVER;
+
+  Inheritance(StoreDesk desk) {
+    this.desk = desk;
+  }
+
+  void read() {
+    retryUs = NEVER;
+    // As a write, it keeps its place among this run's claims.
+    desk.store.write(
+        Replicas::claimsByGroup,
+        answer -> {
+          answer.match(
+              found -> found.forEach(this::resume), _ -> retryUs = desk.nowUs() + RETRY_US);
+          desk.wake();
+        });
+  }
+
+  private void resume(String group, List<Long> claims) {
+    desk.outputs.changed(group);
+    desk.open(group);
+    if (!claims.isEmpty()) {
+      desk.engage(group).wills.inherit(claims);
+    }
+  }
+
+  /** Returns when to be called next. */
+  long advance(long nowUs) {
+    if (nowUs >= retryUs) {
+      read();
+    }
+    return retryUs;
+  }
+}
