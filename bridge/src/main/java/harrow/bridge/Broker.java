@@ -184,7 +184,7 @@ final class Broker {
       case KeptEvent.Live(Event.Message delivery, _) -> {
         var _ = lanes.of(delivery.group()).onMessage(delivery);
       }
-      case KeptEvent.Arrived late -> cursors.onLate(late.message());
+      case KeptEvent.Arrived late -> cursors.onUnacknowledged(late.message());
       case KeptEvent.Expired gap -> onGap(new Event.Gap(gap.group(), "", "expired", gap.authors()));
       case KeptEvent.Failed failed ->
           log("kept messages of " + failed.group() + " may be late: " + failed.reason());

@@ -29,6 +29,9 @@ final class KeptCursors {
   /** A group has none while the follower skips what the node held before the bridge came. */
   private final Map<String, String> cursors = new HashMap<>();
 
+  /** The groups in which an earlier run's cursor says what is new, and not the node. */
+  private final Set<String> resumed = new HashSet<>();
+
   private boolean started;
 
   /** By group, a cursor before the bridge's own messages that their lane has yet to pass on. */
@@ -46,6 +49,7 @@ final class KeptCursors {
   void start(Map<String, String> saved) {
     started = true;
     cursors.putAll(saved);
+    resumed.addAll(saved.keySet());
     saved.keySet().forEach(this::follow);
   }
 
@@ -77,8 +81,14 @@ final class KeptCursors {
     }
   }
 
-  /** Takes a message from the disk, by either way. */
-  void onLate(KeptMessage message) {
+  /** Takes a message that, for all the node knows, the bridge has not had. */
+  void onUnacknowledged(KeptMessage message) {
+    if (!resumed.contains(message.group())) {
+      onLate(message);
+    }
+  }
+
+  private void onLate(KeptMessage message) {
     String group = message.group();
     if (!lanes.of(group).awaits(message.id())) {
       if (isFirst(message.id())) {

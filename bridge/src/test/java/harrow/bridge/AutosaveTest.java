@@ -247,6 +247,18 @@ class AutosaveTest {
         .isEqualTo(ACCEPTED + "3206000167000131" + "3206000167000232" + "3206000167000333");
   }
 
+  /** As after an upgrade, when the node knows nothing of what the bridge has had. */
+  @Test
+  void whatCameBeforeTheSavedCursorIsNotPassedOnAgain() throws IOException {
+    rig.say(STORED + "8206 0001 000167 01" + "e000");
+    rig.broker.cursors().on(new KeptEvent.UpToDate("g", "1"));
+    stop();
+
+    start();
+    rig.broker.on(new KeptEvent.Arrived(kept("1", true), "1"));
+    assertThat(rig.say(STORED)).isEqualTo(ACCEPTED);
+  }
+
   @Test
   void anIdThatIsNotProvedSilencesNothing() {
     rig.say(STORED + "8206 0001 000167 01");

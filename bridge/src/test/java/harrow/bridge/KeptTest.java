@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harrow.client.KeptEvent;
 import harrow.client.KeptMessage;
 import harrow.client.Outcome;
+import harrow.client.Payload;
 import harrow.client.StoreEvent;
+import harrow.testing.OpenBug;
 import java.time.Duration;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -38,6 +40,21 @@ class KeptTest extends Rig {
     broker.on(late(sent.get(1)));
     pass(1000);
     assertThat(heard()).isEqualTo(publish("g", "1") + publish("g", "2") + publish("g", "3"));
+  }
+
+  /** The node is told that the first bridge has had the message, so it gives the second nothing. */
+  @Test
+  @OpenBug(id = "B613", failsWith = "the kept message")
+  void aStoredSessionGetsItAfterARestartOfABridgeWithoutState() {
+    say(STORED + "8206 0001 000167 01" + "e000");
+    disk.add(kept("b.1", new Payload.Text("order"), true, Duration.ofHours(1)));
+    broker.on(new KeptEvent.Arrived(disk.getFirst(), ""));
+
+    Rig next = new Rig();
+    next.disk.addAll(disk);
+    String heard = next.say(STORED + "8206 0001 000167 01");
+    next.pass(1000);
+    assertThat(heard + next.heard()).as("the kept message").contains(hex("order"));
   }
 
   private static KeptEvent late(Sent own) {

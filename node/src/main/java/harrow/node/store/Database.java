@@ -188,8 +188,9 @@ final class Database {
 
   void saveTime() {
     long nowUs = time.elapsedUs().getAsLong();
+    // The row has no seal, so two copies outvote a damaged third.
     update(
-        "REPLACE INTO time VALUES (0, ?, ?, ?)",
+        "REPLACE INTO time VALUES (0, ?1, ?2, ?3), (1, ?1, ?2, ?3), (2, ?1, ?2, ?3)",
         epochUs() + nowUs,
         time.boot(),
         time.startedUs() + nowUs);
@@ -238,13 +239,15 @@ final class Database {
   private void readEpoch(OpenDatabase opened) throws SQLException {
     try (ResultSet row =
         opened.prepare("SELECT now_us, boot, uptime_us FROM time").executeQuery()) {
-      if (row.next()) {
+      List<Long> epochs = new ArrayList<>();
+      while (row.next()) {
         // Only the uptime proves how long the node was down, and only within one boot.
         boolean sameBoot = !time.boot().isEmpty() && time.boot().equals(row.getString(2));
         long latestUs = replacements == 0 ? 0 : time.elapsedUs().getAsLong();
         long savedAtUs = sameBoot ? row.getLong(3) - time.startedUs() : latestUs;
-        epochUs = row.getLong(1) - savedAtUs - (savedAtUs < 0 ? MachineTime.UPTIME_STEP_US : 0);
+        epochs.add(row.getLong(1) - savedAtUs - (savedAtUs < 0 ? MachineTime.UPTIME_STEP_US : 0));
       }
+      epochUs = epochs.stream().sorted().skip(epochs.size() / 2).findFirst().orElse(epochUs);
     }
   }
 

@@ -17,8 +17,10 @@ import harrow.protocol.wire.Reader;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -100,7 +102,7 @@ final class SqliteGroup implements GroupStorage {
         record.fingerprint(),
         bytes.length,
         bornUs,
-        held.dueUs() == NEVER ? null : held.dueUs() + database.epochUs(),
+        dueUs(held),
         sealer.seal(bytes, group, slot.rest(), author, bornUs));
   }
 
@@ -285,19 +287,31 @@ final class SqliteGroup implements GroupStorage {
   @Override
   public List<Held> dueBy(long nowUs, int maxBytes) {
     List<Held> due = new ArrayList<>();
+    Map<Long, Held> misdated = new HashMap<>();
     int[] bytes = {0};
     database.query(
         HELD + "WHERE grp = ? AND due_us <= ? ORDER BY due_us",
         row -> {
           if (held(row) instanceof Held held) {
-            due.add(held);
+            if (held.dueUs() <= nowUs) {
+              due.add(held);
+            } else {
+              misdated.put(row.getLong(1), held);
+            }
             bytes[0] += held.record().weight();
           }
           return bytes[0] < maxBytes;
         },
         group,
         nowUs + database.epochUs());
+    // That column has no seal.
+    misdated.forEach((arrival, held) ->
+        database.update("UPDATE records SET due_us = ? WHERE arrival = ?", dueUs(held), arrival));
     return due;
+  }
+
+  private @Nullable Long dueUs(Held held) {
+    return held.dueUs() == NEVER ? null : held.dueUs() + database.epochUs();
   }
 
   @Override

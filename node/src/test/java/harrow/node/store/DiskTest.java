@@ -21,6 +21,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** X8: the store's bounds, and files that are damaged, foreign or gone. */
 class DiskTest {
@@ -102,6 +104,23 @@ class DiskTest {
     camp.settle();
     assertThat(bo.values()).isEqualTo(ana.values());
     assertThat(bo.warnings).singleElement().asString().contains("had damaged records of ops");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE time SET now_us = now_us | (1 << 37) WHERE id = 0",
+        "UPDATE records SET due_us = 1"
+      })
+  void aDamagedTimeExpiresNothing(String damage) throws Exception {
+    Node ana = camp.node("ana");
+    ana.put(Camp.expiring("k", "v", 3600));
+    edit(ana, damage);
+    camp.settle();
+    assertThat(ana.values()).containsKey("k");
+
+    camp.nowUs += 3600 * SECOND;
+    assertThat(ana.values()).isEmpty();
   }
 
   @Test
