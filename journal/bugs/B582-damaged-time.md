@@ -6,6 +6,6 @@
 
 **Cause.** That row has no seal, and was trusted. So was a value's time of expiry.
 
-**Fix.** The time is saved three times, and the middle one counts. A value is due only if its sealed record says so; a wrong column is written again.
+**Fix.** The time has a sealed copy, which counts if it opens. Three plain copies were tried first, but they share a page, and the tester's case damaged them alike. A value is due only if its sealed record says so; a wrong column is written again.
 
 **Test.** `DiskTest.aDamagedTimeExpiresNothing`.

@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.sqlite.SQLiteErrorCode;
 import org.sqlite.SQLiteException;
@@ -37,7 +36,7 @@ final class Database {
 
   private final Path file;
   private final MachineTime time;
-  private final LongSupplier random;
+  private final Sealer sealer;
   private final Consumer<String> warn;
   private @Nullable OpenDatabase open;
 
@@ -53,10 +52,10 @@ final class Database {
    */
   private long epochUs;
 
-  Database(Path file, MachineTime time, LongSupplier random, Consumer<String> warn) {
+  Database(Path file, MachineTime time, Sealer sealer, Consumer<String> warn) {
     this.file = file;
     this.time = time;
-    this.random = random;
+    this.sealer = sealer;
     this.warn = warn;
     exists = !Files.notExists(file);
   }
@@ -188,12 +187,7 @@ final class Database {
 
   void saveTime() {
     long nowUs = time.elapsedUs().getAsLong();
-    // The row has no seal, so two copies outvote a damaged third.
-    update(
-        "REPLACE INTO time VALUES (0, ?1, ?2, ?3), (1, ?1, ?2, ?3), (2, ?1, ?2, ?3)",
-        epochUs() + nowUs,
-        time.boot(),
-        time.startedUs() + nowUs);
+    new SavedTime(epochUs() + nowUs, time.boot(), time.startedUs() + nowUs).save(this, sealer);
   }
 
   /** Undoes the open transaction, if any. The next use opens the file afresh. */
@@ -219,7 +213,7 @@ final class Database {
     if (open != null) {
       return open;
     }
-    OpenDatabase opened = OpenDatabase.open(file, random, warn);
+    OpenDatabase opened = OpenDatabase.open(file, sealer::random, warn);
     exists = true;
     if (closed != null && !opened.follows(closed)) {
       onReplaced();
@@ -237,17 +231,10 @@ final class Database {
   }
 
   private void readEpoch(OpenDatabase opened) throws SQLException {
-    try (ResultSet row =
-        opened.prepare("SELECT now_us, boot, uptime_us FROM time").executeQuery()) {
-      List<Long> epochs = new ArrayList<>();
-      while (row.next()) {
-        // Only the uptime proves how long the node was down, and only within one boot.
-        boolean sameBoot = !time.boot().isEmpty() && time.boot().equals(row.getString(2));
-        long latestUs = replacements == 0 ? 0 : time.elapsedUs().getAsLong();
-        long savedAtUs = sameBoot ? row.getLong(3) - time.startedUs() : latestUs;
-        epochs.add(row.getLong(1) - savedAtUs - (savedAtUs < 0 ? MachineTime.UPTIME_STEP_US : 0));
+    try (ResultSet rows = opened.prepare(SavedTime.SELECT).executeQuery()) {
+      if (SavedTime.read(rows, sealer) instanceof SavedTime saved) {
+        epochUs = saved.epochUs(time, replacements == 0 ? 0 : time.elapsedUs().getAsLong());
       }
-      epochUs = epochs.stream().sorted().skip(epochs.size() / 2).findFirst().orElse(epochUs);
     }
   }
 

@@ -31,7 +31,7 @@ public final class SqliteStorage implements Storage, AutoCloseable {
     this.warn = warn;
     sealer = new Sealer(identity, entropy);
     String name = HexFormat.of().toHexDigits(sealer.idOf("file", new byte[0])) + ".db";
-    database = new Database(directory.toAbsolutePath().resolve(name), time, sealer::random, warn);
+    database = new Database(directory.toAbsolutePath().resolve(name), time, sealer, warn);
     authors = new StoredAuthors(database, sealer, identity.authority());
   }
 
