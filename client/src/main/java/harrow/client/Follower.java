@@ -22,7 +22,7 @@ final class Follower {
   private static final long MAX_HELD_BYTES = 32 << 20;
 
   /** With the node's own part, a cursor then fits one sector of a disk. */
-  private static final int MAX_AHEAD_CHARS = 440;
+  private static final int MAX_AHEAD_CHARS = 400;
 
   private record Held(KeptMessage message, long sinceNanos, long bytes) {
     Duration left() {

@@ -240,6 +240,24 @@ class KeptCommandsIT {
     return address;
   }
 
+  /** Runs a command that must succeed, and returns the syncs and renames that it made. */
+  private String syncsOf(Device device, String... words) throws Exception {
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                "strace",
+                "-fqqy",
+                "--seccomp-bpf",
+                "-e",
+                "trace=/sync$,/^rename",
+                machine.launcher));
+    command.addAll(List.of(words));
+    command.add("--socket=" + device.socket);
+    Ended traced = machine.run("", command.toArray(String[]::new));
+    assertThat(traced.status()).as(traced.output()).isZero();
+    return traced.output();
+  }
+
   private Ended harrow(Device device, String input, String... words) throws Exception {
     List<String> command = new ArrayList<>(List.of(machine.launcher));
     command.addAll(List.of(words));

@@ -195,7 +195,10 @@ final class SqlitePosts implements PostStorage {
       damaged.put(
           row.getLong(8),
           new Damage(
-              feed, seq, sealed == null ? 0 : Math.max(0, sealed.length - Sealer.OVERHEAD_BYTES)));
+              feed,
+              seq,
+              row.getLong(5),
+              sealed == null ? 0 : Math.max(0, sealed.length - Sealer.OVERHEAD_BYTES)));
     }
     return null;
   }

@@ -152,6 +152,22 @@ class ConsumersTest {
     assertThat(textsOf(consumer("sub"))).isEmpty();
   }
 
+  @Test
+  void aFollowerAtAVisitorIsNotLeftWaitingForTheDisk() {
+    pair.new Client(pair.ana).ask(new Request.Resign(GROUP, null));
+    pair.runFor(3 * SECOND);
+    Client visitor = pair.new Client(pair.ana).ask(new Request.Join(GROUP, Optional.empty(), true));
+    ask(visitor, new KeptRequest.Follow(GROUP, "f", null));
+    pair.runFor(3 * SECOND);
+    keep(60, "one");
+
+    assertThat(visitor.all(Notice.Message.class)).hasSize(1);
+    assertThat(visitor.all(Notice.FromStore.class))
+        .map(it -> ((KeptNotice) it.notice()).news())
+        .filteredOn(it -> it instanceof KeptNotice.LiveOnly || it instanceof KeptNotice.Told)
+        .hasSize(1);
+  }
+
   private InlineStore useStore(Switchboard node, String name, Path directory) {
     Identity identity = pair.identities.get(name);
     InlineStore store = new InlineStore(directory.resolve(name), identity, () -> pair.nowUs);

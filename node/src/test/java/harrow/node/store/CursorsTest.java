@@ -37,6 +37,25 @@ class CursorsTest extends KeptCamp {
     assertThat(words(after(ana, after(ana, null).next()))).isEmpty();
   }
 
+  @Test
+  void aMendedMessageIsToldOnlyToThoseWhoHadToSkipIt() throws Exception {
+    List<String> orders = sendMany(ana, "order ", 3);
+    camp.link(ana, bo);
+    camp.settle();
+    Cursor hadIt = after(bo, null).next();
+    damage(bo, "UPDATE posts SET sealed = zeroblob(length(sealed)) WHERE seq = 2");
+    Cursor skippedIt = Cursor.parse(after(bo, null).next().text());
+    hadIt = after(bo, hadIt).next();
+    bo.kill();
+    restart(bo);
+    camp.link(ana, bo);
+    camp.settle();
+
+    assertThat(words(after(bo, skippedIt))).containsExactly(orders.get(1));
+    assertThat(words(after(bo, hadIt))).isEmpty();
+    assertThat(told(bo)).containsExactlyInAnyOrderElementsOf(orders);
+  }
+
   private void damage(Node node, String sql) throws Exception {
     node.kill();
     try (Connection file = DriverManager.getConnection("jdbc:sqlite:" + node.file());

@@ -11,6 +11,7 @@ final class Arrivals {
   /** Earlier runs have a note each, so that the one which every commit writes stays small. */
   private static final int MAX_EPOCHS = 64;
 
+  final Holes holes;
   private final GroupStorage shelf;
 
   /**
@@ -26,6 +27,7 @@ final class Arrivals {
 
   Arrivals(GroupStorage shelf) {
     this.shelf = shelf;
+    holes = new Holes(shelf);
     if (shelf.note(NoteKinds.ARRIVALS, 0) instanceof byte[] note) {
       Reader in = new Reader(note);
       last = in.number();
@@ -76,8 +78,8 @@ final class Arrivals {
     return read;
   }
 
-  Cursor cursorAt(long arrival) {
-    return new Cursor(epochs.isEmpty() ? 0 : epochs.getLast().epoch(), arrival);
+  Cursor cursorAt(long arrival, Cursor.Skipped skipped) {
+    return new Cursor(epochs.isEmpty() ? 0 : epochs.getLast().epoch(), arrival, skipped);
   }
 
   /** The last arrival on this disk that the cursor is sure to cover. */
@@ -96,6 +98,7 @@ final class Arrivals {
 
   /** Returns whether anything had changed. */
   boolean save() {
+    holes.save();
     if (!changed) {
       return false;
     }

@@ -226,7 +226,7 @@ public final class Kept {
   long advance() {
     long nowUs = records.nowUs();
     Posts posts = posts();
-    if (posts.removeDamaged() || nowUs >= refetchUs) {
+    if (posts.takeDamage() || nowUs >= refetchUs) {
       refetchUs = NEVER;
       exchange.fetchAgain();
       return nowUs;

@@ -14,6 +14,7 @@ public final class NoteKinds {
   static final int CONSUMER = 10;
   static final int ACKNOWLEDGED = 11;
   static final int EPOCH = 12;
+  static final int HOLES = 13;
 
   private NoteKinds() {}
 }

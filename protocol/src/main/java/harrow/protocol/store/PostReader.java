@@ -12,6 +12,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -80,9 +81,9 @@ public final class PostReader {
   /** Every message after the cursor. Without one, only what no consumer had is a gap. */
   public Page<Cursor> after(@Nullable Cursor cursor, long maxBytes) {
     return cursor == null
-        ? byArrival(0, false, feed -> feed.lostUnreadArrival, this::isLostToAll, maxBytes)
-        : byArrival(
-            posts.arrivals.resolve(cursor), false, feed -> feed.lostArrival, _ -> true, maxBytes);
+        ? byArrival(
+            Cursor.START, false, feed -> feed.lostUnreadArrival, this::isLostToAll, maxBytes)
+        : byArrival(cursor, false, feed -> feed.lostArrival, _ -> true, maxBytes);
   }
 
   private boolean isLostToAll(Feed feed) {
@@ -93,8 +94,7 @@ public final class PostReader {
 
   /** The same for {@link Unread}, with gaps only for the feeds of which it has missed some. */
   Page<Cursor> unread(Cursor cursor, Predicate<Feed> missed, long maxBytes) {
-    long after = Math.max(posts.arrivals.read(), posts.arrivals.resolve(cursor));
-    return byArrival(after, true, feed -> feed.lostUnreadArrival, missed, maxBytes);
+    return byArrival(cursor, true, feed -> feed.lostUnreadArrival, missed, maxBytes);
   }
 
   /** Whether a live message will be on this disk. It is empty while its feed is unknown here. */
@@ -108,13 +108,24 @@ public final class PostReader {
   }
 
   private Page<Cursor> byArrival(
-      long after,
+      Cursor from,
       boolean unreadOnly,
       ToLongFunction<Feed> lastLost,
       Predicate<Feed> missed,
       long maxBytes) {
-    Collector page = new Collector(maxBytes, true, unreadOnly);
-    posts.rows.byArrival(after, unreadOnly, page);
+    Arrivals arrivals = posts.arrivals;
+    long after = Math.max(arrivals.resolve(from), unreadOnly ? arrivals.read() : 0);
+    LongFunction<Cursor> cursorAt =
+        arrival -> arrivals.cursorAt(arrival, arrivals.holes.pass(from.skipped(), after, arrival));
+    // A consumer goes by ids instead.
+    Predicate<PostStorage.Row> isRepeat =
+        row -> !unreadOnly && arrivals.holes.wasTold(row, after, from.skipped());
+    Collector page;
+    do {
+      // The cursors must know of every hole that they pass.
+      page = new Collector(maxBytes, cursorAt, unreadOnly);
+      posts.rows.byArrival(after, unreadOnly, isRepeat.or(page));
+    } while (posts.removeDamaged());
     long end = page.cutAfter instanceof PostStorage.Row row ? row.arrival() : posts.arrivals.last();
     Set<String> authors = new TreeSet<>();
     LongSummaryStatistics losses = new LongSummaryStatistics();
@@ -136,14 +147,14 @@ public final class PostReader {
                       && message.cursor != null
                       && message.cursor.arrival() < at)
               .count();
-      page.entries.add((int) before, new Gap(List.copyOf(authors), posts.arrivals.cursorAt(at)));
+      page.entries.add((int) before, new Gap(List.copyOf(authors), cursorAt.apply(at)));
     }
-    return new Page<>(page.entries, posts.arrivals.cursorAt(end), page.cutAfter == null);
+    return new Page<>(page.entries, cursorAt.apply(end), page.cutAfter == null);
   }
 
   /** Every message that is held, by the authors' clocks, and so each author's in order. */
   public Page<Moment> byTime(Moment after, long maxBytes) {
-    Collector page = new Collector(maxBytes, false, false);
+    Collector page = new Collector(maxBytes, null, false);
     posts.rows.byTime(after.timeUs, after.feed, page);
     return page.cutAfter instanceof PostStorage.Row row
         ? new Page<>(page.entries, new Moment(row.timeUs(), row.feed()), false)
@@ -153,13 +164,13 @@ public final class PostReader {
   private final class Collector implements Predicate<PostStorage.Row> {
     final List<Entry> entries = new ArrayList<>();
     PostStorage.@Nullable Row cutAfter;
-    private final boolean withCursors;
+    private final @Nullable LongFunction<Cursor> cursorAt;
     private final boolean allLate;
     private long roomBytes;
 
-    Collector(long roomBytes, boolean withCursors, boolean allLate) {
+    Collector(long roomBytes, @Nullable LongFunction<Cursor> cursorAt, boolean allLate) {
       this.roomBytes = roomBytes;
-      this.withCursors = withCursors;
+      this.cursorAt = cursorAt;
       this.allLate = allLate;
     }
 
@@ -175,7 +186,7 @@ public final class PostReader {
                 allLate || held.late(),
                 held.receivedUs(),
                 Math.max(0, row.dueUs() - posts.records.nowUs()),
-                withCursors ? posts.arrivals.cursorAt(row.arrival()) : null));
+                cursorAt == null ? null : cursorAt.apply(row.arrival())));
         roomBytes -= entries.getLast().weight();
       }
       cutAfter = roomBytes > 0 ? null : row;

@@ -27,7 +27,7 @@ public interface PostStorage {
       long feed, long seq, long timeUs, long dueUs, long arrival, boolean unread, byte[] bytes) {}
 
   /** A row that could not be read, and has been removed. */
-  record Damage(long feed, long seq, int bytes) {}
+  record Damage(long feed, long seq, long arrival, int bytes) {}
 
   /** The key is empty, or else no row of that author has it. */
   void add(Row row, String author, String key);

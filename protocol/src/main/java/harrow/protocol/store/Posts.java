@@ -40,6 +40,7 @@ final class Posts {
   private long dueUs;
   private long sweepUs;
   private long forgetUs;
+  private boolean hasDamage;
 
   Posts(Replicas.Context context, Records records, Supplier<Belonging> belonging) {
     this.context = context;
@@ -137,10 +138,20 @@ final class Posts {
     }
   }
 
-  /** Returns whether damaged messages have been removed, and should be fetched again. */
+  /** Returns whether damaged messages have been found since it was last asked. */
+  boolean takeDamage() {
+    removeDamaged();
+    boolean found = hasDamage;
+    hasDamage = false;
+    return found;
+  }
+
+  /** Removes the damaged messages that scans have met, and returns whether there were any. */
   boolean removeDamaged() {
     List<PostStorage.Damage> damaged = rows.removeDamaged();
     for (PostStorage.Damage row : damaged) {
+      hasDamage = true;
+      arrivals.holes.add(row.feed(), row.seq(), row.arrival());
       if (feeds.find(row.feed()) instanceof Feed feed) {
         feed.had.remove(row.seq());
         feed.unshared.remove(row.seq());
