@@ -132,9 +132,11 @@ class KeptCommandsIT {
             map.toString());
     String id = JSON.readTree(sent.output()).path("id").asText();
     Path copy = directory.resolve("copy.pdf");
-    Ended got = harrow(convoy.start(), "", "get", "ops", id, "--out", copy.toString());
 
-    assertThat(got.status()).as(got.output()).isZero();
+    assertThat(syncsOf(convoy.start(), "get", "ops", id, "--out", copy.toString()))
+        .containsSubsequence(".part>", "rename", directory.toRealPath() + ">");
+    assertThat(syncsOf(convoy, "sub", "ops", "--count=1", "--resume=" + directory.resolve("place")))
+        .contains("place>", directory.toRealPath() + ">");
     assertThat(Files.mismatch(map, copy)).isEqualTo(-1);
     assertThat(harrow(convoy, "", "log", "ops").output())
         .contains("[file map.pdf, 1.0 MB: harrow get ops " + id + "]");

@@ -6,15 +6,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harrow.crypto.CertificateAuthority;
 import harrow.crypto.Entropy;
 import harrow.node.Alone;
+import harrow.node.clients.Store;
 import harrow.node.clients.Switchboard;
 import harrow.node.store.InlineStore;
 import harrow.protocol.Engine;
 import harrow.protocol.api.Memory;
+import harrow.protocol.store.Replicas;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -29,6 +33,31 @@ class ClosingClientTest {
   private long nowUs;
   private String id;
 
+  /** It answers ten times a second. */
+  private final class SlowStore implements Store {
+    @Override
+    public boolean mayHoldRecords() {
+      return false;
+    }
+
+    @Override
+    public <T> Ticket write(Function<Replicas, T> work, Consumer<Answer<T>> done) {
+      return store.write(work, done);
+    }
+
+    @Override
+    public <T> void read(Function<Replicas, T> work, Consumer<Answer<T>> done) {
+      store.read(work, done);
+    }
+
+    @Override
+    public void poll(Replicas.Outputs outputs) {
+      if (nowUs % 100_000 == 0) {
+        store.poll(outputs);
+      }
+    }
+  }
+
   @BeforeEach
   void keepAnOrder(@TempDir Path directory) throws IOException {
     Entropy entropy = Entropy.seeded(1);
@@ -38,7 +67,7 @@ class ClosingClientTest {
         new Switchboard(
             events -> new Engine(settings, Memory.EMPTY, entropy, new Alone(events), 0));
     store = new InlineStore(directory.resolve("store"), identity, () -> nowUs);
-    node.useStore(store, identity.authority(), entropy);
+    node.useStore(new SlowStore(), identity.authority(), entropy);
     node.reloadWith((_, _) -> {});
     node.stayIn(0, "ops");
     served = new Served(directory, node);
