@@ -12,17 +12,25 @@ final class Inheritance {
 
   private final StoreDesk desk;
   private long retryUs = NEVER;
+  private boolean pending;
 
   Inheritance(StoreDesk desk) {
     this.desk = desk;
   }
 
+  /** Whether the disk may have groups that this run does not know of yet. */
+  boolean isPending() {
+    return pending;
+  }
+
   void read() {
+    pending = true;
     retryUs = NEVER;
     // As a write, it keeps its place among this run's claims.
     desk.store.write(
         Replicas::claimsByGroup,
         answer -> {
+          pending = answer.reason() != null;
           answer.match(
               found -> found.forEach(this::resume), _ -> retryUs = desk.nowUs() + RETRY_US);
           desk.wake();

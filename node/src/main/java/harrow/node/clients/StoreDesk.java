@@ -51,7 +51,6 @@ final class StoreDesk implements Bulk.Listener {
   private long memberships;
   private long nowUs;
   private long dueUs = NEVER;
-  private boolean knowsItsGroups;
   private boolean stopping;
 
   StoreDesk(
@@ -74,8 +73,7 @@ final class StoreDesk implements Bulk.Listener {
   /** Begins to listen, and takes up what an earlier run has left on the disk. */
   void start() {
     bulk.listen(this);
-    knowsItsGroups = !store.mayHoldRecords();
-    if (!knowsItsGroups) {
+    if (store.mayHoldRecords()) {
       followRevocations();
       inheritance.read();
     }
@@ -90,7 +88,9 @@ final class StoreDesk implements Bulk.Listener {
   /** A client that takes kept messages has joined. A disk without any need not be asked. */
   void onConsumer(Session session, Request.Join join) {
     session.consume(join);
-    if (!join.consumer().isEmpty() && knowsItsGroups && !outputs.hasRecordsOf(join.group())) {
+    if (!join.consumer().isEmpty()
+        && !inheritance.isPending()
+        && !outputs.hasRecordsOf(join.group())) {
       KeptNotice nothingYet = new KeptNotice(null, new KeptNotice.End(Cursor.START));
       session.tell(new Notice.FromStore(join.group(), nothingYet));
     }
