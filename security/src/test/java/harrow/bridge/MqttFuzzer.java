@@ -1,6 +1,7 @@
 package harrow.bridge;
 
 import harrow.client.Event;
+import harrow.client.KeptMessage;
 import harrow.client.Member;
 import harrow.client.Outcome;
 import harrow.client.Payload;
@@ -16,6 +17,7 @@ import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.EncoderException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -101,6 +103,21 @@ public final class MqttFuzzer implements Groups {
   @Override
   public CompletableFuture<Outcome> send(Send send) {
     return confirm(() -> broker.on(message(send.payload())));
+  }
+
+  @Override
+  public Optional<Duration> keepFor() {
+    return Optional.empty();
+  }
+
+  @Override
+  public CompletableFuture<Outcome> keep(Send send, Duration time, Consumer<String> saved) {
+    throw new AssertionError("nothing is to be kept");
+  }
+
+  @Override
+  public CompletableFuture<Optional<String>> log(String group, Consumer<KeptMessage> each) {
+    return CompletableFuture.completedFuture(Optional.empty());
   }
 
   @Override

@@ -1,22 +1,23 @@
 package harrow.node.clients;
 
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 
 /** Counts the pages that the store's thread has read, and the driving thread has yet to tell. */
 final class PageMeter {
-  private final AtomicLong readBytes = new AtomicLong();
+  /** Only the store's thread uses this one, and only the driving thread the other. */
+  private long readBytes;
+
   private long toldBytes;
 
   /** Says, on the store's thread, whether all that is untold at present still fits that room. */
   BooleanSupplier fits(long roomBytes) {
     long limitBytes = toldBytes + roomBytes;
-    return () -> readBytes.get() <= limitBytes;
+    return () -> readBytes <= limitBytes;
   }
 
   /** It is called on the store's thread. */
   void onRead(long bytes) {
-    readBytes.addAndGet(bytes);
+    readBytes += bytes;
   }
 
   void onTold(long bytes) {
