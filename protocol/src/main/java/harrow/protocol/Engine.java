@@ -365,6 +365,11 @@ public final class Engine implements Protocol {
   }
 
   @Override
+  public boolean wasInEarlierRun(String group) {
+    return registrar.wasInEarlierRun(group);
+  }
+
+  @Override
   public Status status(long nowUs) {
     return statusOf(nowUs, groups.all());
   }

@@ -165,6 +165,7 @@ final class Seat {
       case Event.View view -> {
         return audience.install(view, waiting) || audience.hasNewcomers();
       }
+      case Event.Missing _ -> {}
       case Event.Rekeying _ -> audience.rekey();
       case Event.Forgery forgery -> audience.warn(forgery);
       case Event.Left left -> {

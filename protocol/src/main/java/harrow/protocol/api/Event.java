@@ -11,9 +11,11 @@ public sealed interface Event {
   /**
    * A view was installed.
    *
-   * @param joined the members whose first view it is
-   * @param left the members of the view before that are known to have left from it, or to be
-   *     revoked
+   * @param joined the members whose first view it is, and whose devices come from no view that this
+   *     member has missed (V24)
+   * @param left the members of the view before that are known to have left with no message that
+   *     this member lacks, or to be revoked
+   * @param absence who is missing from it, until a {@link Missing} says otherwise
    * @param cause a few words for the log
    */
   record View(
@@ -24,10 +26,45 @@ public sealed interface Event {
       List<String> movedWith,
       List<String> joined,
       List<String> left,
+      Status.Absence absence,
       String keyId,
       @Nullable Audit audit,
       String cause)
-      implements Event {}
+      implements Event {
+    /** Of a member that does not know who is missing. */
+    public View(
+        String group,
+        String view,
+        String me,
+        List<String> members,
+        List<String> movedWith,
+        List<String> joined,
+        List<String> left,
+        String keyId,
+        @Nullable Audit audit,
+        String cause) {
+      this(
+          group,
+          view,
+          me,
+          members,
+          movedWith,
+          joined,
+          left,
+          Status.Absence.UNKNOWN,
+          keyId,
+          audit,
+          cause);
+    }
+
+    public View withAbsence(Status.Absence other) {
+      return new View(
+          group, view, me, members, movedWith, joined, left, other, keyId, audit, cause);
+    }
+  }
+
+  /** Corrects who is missing from the view that was installed last (G6). */
+  record Missing(String group, String view, Status.Absence absence) implements Event {}
 
   /** The view has ended, and sends are held until the next. */
   record Rekeying(String group) implements Event {}

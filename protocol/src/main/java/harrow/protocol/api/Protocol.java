@@ -121,6 +121,11 @@ public interface Protocol {
     return Status.Absence.UNKNOWN;
   }
 
+  /** Whether this device was in that group before its node last started. */
+  default boolean wasInEarlierRun(String group) {
+    return false;
+  }
+
   Status status(long nowUs);
 
   /** The same with an empty list of groups, if that is quicker. */

@@ -23,9 +23,9 @@ public final class Codec {
     family(0x40, 0x57, TreeFrame.kinds());
     family(0x58, 0x5f, LoadFrame.kinds());
     family(0x60, 0x6f, RollCallFrame.kinds());
-    family(0x70, 0x7f, LeaveFrame.kinds());
+    family(0x70, 0x77, LeaveFrame.kinds());
 
-    family(0x80, 0x87, RegisterFrame.kinds());
+    family(0x78, 0x87, RegisterFrame.kinds());
     family(0x88, 0x8f, DeviceFrame.kinds());
 
     family(0x90, 0x9f, StoreFrame.kinds());

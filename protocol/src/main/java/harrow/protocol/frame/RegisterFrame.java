@@ -13,26 +13,32 @@ public sealed interface RegisterFrame extends Frame.ForGroup {
   static List<Kind> kinds() {
     return List.of(
         new Kind(
-            0,
+            7,
+            Sightings.class,
+            in ->
+                new Sightings(
+                    in.text(), in.upTo(Integer.MAX_VALUE), in.list(Sightings.MOST, Reader::blob))),
+        new Kind(
+            8,
             Digest.class,
             in -> new Digest(in.text(), in.flag(), in.upTo(Integer.MAX_VALUE), in.blob())),
-        new Kind(1, Summary.class, in -> new Summary(in.text(), in.blob())),
+        new Kind(9, Summary.class, in -> new Summary(in.text(), in.blob())),
         new Kind(
-            2,
+            10,
             Listing.class,
             in -> new Listing(in.text(), in.flag(), in.list(MAX_FINGERPRINTS, Reader::id))),
         new Kind(
-            3,
+            11,
             Want.class,
             in -> new Want(in.text(), in.flag(), in.list(MAX_FINGERPRINTS, Reader::id))),
         new Kind(
-            4,
+            12,
             Updates.class,
             in -> new Updates(in.text(), in.flag(), in.list(Updates.MOST, Reader::blob))),
-        new Kind(5, Inquiry.class, in -> new Inquiry(in.text(), in.id(), in.id())),
-        new Kind(6, Attest.class, in -> new Attest(in.text(), in.id(), in.flag())),
+        new Kind(13, Inquiry.class, in -> new Inquiry(in.text(), in.id(), in.id())),
+        new Kind(14, Attest.class, in -> new Attest(in.text(), in.id(), in.flag())),
         new Kind(
-            7,
+            15,
             Attestation.class,
             in ->
                 new Attestation(
@@ -120,6 +126,21 @@ public sealed interface RegisterFrame extends Frame.ForGroup {
     @Override
     public void write(Writer out) {
       out.flag(done).list(registrations, (registration, w) -> w.blob(registration));
+    }
+  }
+
+  /**
+   * I miss these devices, whose registrations you may never get from me (G13). Whoever is sent some
+   * for the first time answers with a frame of this kind, to show that it takes them.
+   *
+   * @param belonging how many devices the sender knows to belong, in the view or not
+   */
+  record Sightings(String group, int belonging, List<byte[]> sightings) implements RegisterFrame {
+    public static final int MOST = 16;
+
+    @Override
+    public void write(Writer out) {
+      out.number(belonging).list(sightings, (sighting, w) -> w.blob(sighting));
     }
   }
 }

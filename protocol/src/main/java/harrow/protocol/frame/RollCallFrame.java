@@ -167,6 +167,26 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
       this(view, floor, cut, departed, Digest.NONE, List.of());
     }
 
+    /**
+     * Of a joiner whose device has been in the group before (V24). It is told from a view's by a
+     * floor above its cut. A build that cannot tell takes it for a view that it has missed.
+     *
+     * @param end where that membership ended, as in a {@link SignedLeave}
+     * @param awayMs at least so long ago
+     */
+    public static Holding ofReturn(long end, long awayMs) {
+      return new Holding(end, awayMs + 1, 0, new BitSet());
+    }
+
+    /** Whether its members have had no view since they joined. */
+    public boolean isOfJoiners() {
+      return view == 0 || floor > cut;
+    }
+
+    public long awayMs() {
+      return floor - 1;
+    }
+
     public Holding with(Holding other) {
       BitSet all = (BitSet) departed.clone();
       all.or(other.departed);

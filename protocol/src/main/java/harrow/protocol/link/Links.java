@@ -11,6 +11,7 @@ import harrow.protocol.api.Protocol;
 import harrow.protocol.api.Status;
 import harrow.protocol.congestion.Budget;
 import harrow.protocol.liveness.NetworkHealth;
+import harrow.protocol.session.ClearDial;
 import harrow.protocol.session.Sessions;
 import harrow.protocol.session.TokenBucket;
 import harrow.protocol.station.Agenda;
@@ -22,6 +23,7 @@ import harrow.protocol.wire.Writer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -307,6 +309,11 @@ public final class Links {
       peers.add(peer);
     }
     return unprovedAddresses.beside(peers, station.nowUs());
+  }
+
+  /** The addresses that seem to speak another version of the wire, each with its last dial. */
+  public Map<Address, ClearDial> ofOtherVersions() {
+    return unprovedAddresses.ofOtherVersions(station.nowUs());
   }
 
   /** Takes an address that has proved no name out of the status. */

@@ -4,6 +4,7 @@ import harrow.crypto.Credential;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Status;
+import harrow.protocol.session.ClearDial;
 import harrow.protocol.session.Session;
 import harrow.protocol.session.Sessions;
 import harrow.protocol.station.Contact;
@@ -185,6 +186,11 @@ final class SessionHost implements Sessions.Host {
     } else if (peers.at(address) instanceof Link link) {
       links.unprovedAddresses.refused(station.nowUs(), link.contact().address(), why);
     }
+  }
+
+  @Override
+  public void shown(Address address, ClearDial dial) {
+    links.unprovedAddresses.shown(address, dial);
   }
 
   @Override

@@ -6,11 +6,13 @@ import static harrow.protocol.station.Agenda.SECOND;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Status;
 import harrow.protocol.api.Status.Reach;
+import harrow.protocol.session.ClearDial;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
-/** Addresses that were dialled or refused and have proved no name. Only status reads them. */
+/** Addresses that were dialled or refused and have proved no name. All of it can be forged. */
 final class UnprovedAddresses {
   /** Overflow drops the oldest. */
   private static final int MAX_STRANGERS = 64;
@@ -24,17 +26,36 @@ final class UnprovedAddresses {
   /** An address that nothing has dialled or refused for this long is no longer listed. */
   private static final long LAPSE_US = 5 * MEMORY_US;
 
-  private record Heard(Reach reach, long untilUs, long notedUs) {}
+  private record Heard(Reach reach, long untilUs, long notedUs, ClearDial dial) {}
 
   private final LinkedHashMap<Address, Heard> byAddress = new LinkedHashMap<>();
 
   void dialled(long nowUs, Address address) {
-    Heard last = byAddress.getOrDefault(address, new Heard(Reach.NO_ANSWER, NEVER, nowUs));
-    note(address, new Heard(last.reach, Math.min(last.untilUs, nowUs + ANSWER_US), nowUs));
+    Heard last =
+        byAddress.getOrDefault(address, new Heard(Reach.NO_ANSWER, NEVER, nowUs, ClearDial.NONE));
+    note(
+        address,
+        new Heard(last.reach, Math.min(last.untilUs, nowUs + ANSWER_US), nowUs, last.dial));
   }
 
   void refused(long nowUs, Address address, Reach why) {
-    note(address, new Heard(why, nowUs + MEMORY_US, nowUs));
+    ClearDial dial = byAddress.get(address) instanceof Heard last ? last.dial : ClearDial.NONE;
+    note(address, new Heard(why, nowUs + MEMORY_US, nowUs, dial));
+  }
+
+  void shown(Address address, ClearDial dial) {
+    byAddress.computeIfPresent(
+        address, (_, last) -> new Heard(last.reach, last.untilUs, last.notedUs, dial));
+  }
+
+  Map<Address, ClearDial> ofOtherVersions(long nowUs) {
+    Map<Address, ClearDial> found = new LinkedHashMap<>();
+    byAddress.forEach((address, heard) -> {
+      if (heard.reach == Reach.OTHER_VERSION && nowUs < heard.untilUs) {
+        found.put(address, heard.dial);
+      }
+    });
+    return found;
   }
 
   boolean has(Address address) {

@@ -55,7 +55,7 @@ final class Departure {
     roster = last.roster();
     long incarnation = roster.get(last.me()).incarnation();
     gone = new Gone(group, incarnation, last.id());
-    signed = SignedLeave.sign(station.identity, group, incarnation, last.id());
+    signed = SignedLeave.sign(station.identity, group, incarnation, SignedLeaves.endOf(last));
     unconfirmed = roster.everyone();
     unconfirmed.clear(last.me());
     unasked = (BitSet) unconfirmed.clone();

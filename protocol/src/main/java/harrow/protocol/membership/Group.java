@@ -85,7 +85,11 @@ public final class Group {
     this.name = name;
     this.observer = observer;
 
-    views = new Views(new View.Context(station, links, name));
+    views =
+        new Views(
+            new View.Context(station, links, name),
+            registrar.lastMembership(name),
+            this::missingFrom);
     outbox = new Outbox(station, name);
     seat = new Seat(station, links, registrar, name, views, wantsSignatures, knowsPeers);
   }
@@ -379,6 +383,10 @@ public final class Group {
 
   public Belonging belonging() {
     return belongings.in(viewId(), members());
+  }
+
+  private Status.Absence missingFrom(View installed) {
+    return seat.missingFrom(installed);
   }
 
   public Status.Absence absence() {

@@ -351,7 +351,7 @@ final class Rekey {
         || !(latestFlush.get() instanceof Flush flush)) {
       return;
     }
-    if (flush.reach(views.id())) {
+    if (flush.reach(ready.origin().holding().view())) {
       View old = views.current();
       if (old != null
           && !(old.catchUp(ready.origin().holding().cut()) && station.effects.hasRoom(group))) {

@@ -485,6 +485,10 @@ final class Seat implements Surroundings {
     return rekey.isUnderWay();
   }
 
+  Status.Absence missingFrom(View installed) {
+    return register.onInstalled(installed.label(), installed.roster());
+  }
+
   Status.Absence absence() {
     return views.current() instanceof View view
         ? register.absenceFrom(view.roster())

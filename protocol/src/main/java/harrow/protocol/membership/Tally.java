@@ -56,7 +56,14 @@ final class Tally {
     return byView.values().stream().flatMap(count -> count.members.stream()).toList();
   }
 
+  /** All joiners come from view 0, wherever their last memberships ended. */
   List<Member> membersFrom(long view) {
+    if (view == 0) {
+      return byView.values().stream()
+          .filter(count -> count.holding.isOfJoiners())
+          .flatMap(count -> count.members.stream())
+          .toList();
+    }
     return byView.get(view) instanceof Count count ? count.members : List.of();
   }
 

@@ -5,6 +5,7 @@ import static harrow.protocol.wire.MalformedException.require;
 
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Event;
+import harrow.protocol.api.Status;
 import harrow.protocol.frame.Proof;
 import harrow.protocol.frame.Receipts;
 import harrow.protocol.frame.RollCallFrame.Holding;
@@ -14,6 +15,7 @@ import harrow.protocol.frame.TreeFrame.Place;
 import harrow.protocol.keytree.ViewKey;
 import harrow.protocol.keytree.Witness;
 import harrow.protocol.ordering.View;
+import harrow.protocol.register.LastMembership;
 import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.station.Station;
@@ -22,6 +24,8 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.OptionalLong;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The succession of one member's views: the one installed, and how it gives way to the next. */
@@ -64,14 +68,17 @@ final class Views {
 
   private long widestUs;
 
-  /** The members that come from no view into the one that was last created. */
-  private List<Member> joiners = List.of();
+  /** Where the members come from, of the view that was last created. */
+  private List<Origin> origins = List.of();
 
-  /** Some of the views from which its other members come. */
-  private List<Long> origins = List.of();
+  private final LastMembership before;
+  private final Function<View, Status.Absence> missingFrom;
 
-  Views(View.Context context) {
+  Views(View.Context context, LastMembership before, Function<View, Status.Absence> missingFrom) {
     this.context = context;
+    this.before = before;
+    this.missingFrom = missingFrom;
+    before.onJoin();
     station = context.station();
     group = context.group();
     leaves = new SignedLeaves(station, group);
@@ -80,16 +87,7 @@ final class Views {
 
   /** A view that is not installed yet. */
   View create(Terms terms, Member me, ViewKey key) {
-    joiners =
-        terms.origins().stream()
-            .filter(origin -> origin.holding().view() == 0)
-            .flatMap(origin -> terms.roster().select(origin.movers()).stream())
-            .toList();
-    origins =
-        terms.origins().stream()
-            .map(origin -> origin.holding().view())
-            .limit(SignedLeaves.VIEWS_REMEMBERED / 2)
-            .toList();
+    origins = terms.origins();
     return new View(
         context,
         terms.roster(),
@@ -175,7 +173,7 @@ final class Views {
 
   Holding holding() {
     if (current == null) {
-      return new Holding(0, 0, 0, departed);
+      return before.holding();
     }
     return new Holding(
         current.id(),
@@ -227,18 +225,18 @@ final class Views {
 
   /** Our own origin among a view's terms. Throws unless it agrees with what we answered. */
   Origin originIn(Terms terms, Member me) {
-    long delivered = current == null ? 0 : current.delivered();
+    Holding answered = holding();
     Origin mine = null;
     for (Origin origin : terms.origins()) {
-      if (origin.holding().view() == id()) {
+      if (origin.holding().view() == answered.view()) {
         require(mine == null, "two cuts for one view");
         mine = origin;
       }
     }
     if (mine == null
         || !mine.movers().get(terms.roster().indexOf(me))
-        || mine.holding().floor() > delivered
-        || mine.holding().cut() < delivered) {
+        || mine.holding().floor() > answered.floor()
+        || mine.holding().cut() < answered.cut()) {
       throw new MalformedException("the cut belies our answer");
     }
     if (current != null) {
@@ -279,8 +277,10 @@ final class Views {
     BitSet leavers = (BitSet) departed.clone();
     leavers.or(origin.holding().departed());
     noteSigned(origin.holding().leaves());
-    List<String> left = old == null ? List.of() : Roster.labels(leaves.goneForGood(old.roster()));
-    leaves.onInstalled(next.id(), next.roster(), origins);
+    List<String> left = old == null ? List.of() : Roster.labels(leaves.goneForGood(old));
+    List<String> joined = Roster.labels(joinersOf(next));
+    leaves.onInstalled(next.id(), next.roster(), otherViews());
+    origins = List.of();
     previous = old;
     current = next;
     open = true;
@@ -293,6 +293,7 @@ final class Views {
     }
     station.counters.count(Counter.VIEWS);
     List<String> labels = Roster.labels(next.roster().members());
+
     station.effects.emit(
         new Event.View(
             group,
@@ -300,8 +301,9 @@ final class Views {
             me.toString(),
             labels,
             movers.size() == labels.size() ? labels : Roster.labels(movers),
-            Roster.labels(joiners),
+            joined,
             left,
+            missingFrom.apply(next),
             next.keyId(),
             next.audit(),
             decided.cause().name().toLowerCase(Locale.ROOT)));
@@ -314,6 +316,24 @@ final class Views {
     next.throttle(throttled);
     next.resume();
     return new Succession(old, next, stopped, leavers);
+  }
+
+  private List<Member> joinersOf(View next) {
+    return origins.stream()
+        .filter(origin -> origin.holding().isOfJoiners())
+        .flatMap(origin ->
+            next.roster().select(origin.movers()).stream()
+                .filter(joiner -> leaves.comesFromNowhere(joiner, origin.holding())))
+        .toList();
+  }
+
+  /** Some of the views, besides the current one, from which members of the next come. */
+  private List<Holding> otherViews() {
+    return origins.stream()
+        .map(Origin::holding)
+        .filter(holding -> !holding.isOfJoiners() && holding.view() != id())
+        .limit(SignedLeaves.VIEWS_REMEMBERED / 2)
+        .toList();
   }
 
   private static String sequencerOf(View view) {
@@ -364,6 +384,8 @@ final class Views {
   /** Ends the membership: every send has its outcome, and the key is erased. */
   void close() {
     open = false;
+    before.onLeft(
+        current == null ? OptionalLong.empty() : OptionalLong.of(SignedLeaves.endOf(current)));
 
     if (current != null) {
       aftermath.close(current);

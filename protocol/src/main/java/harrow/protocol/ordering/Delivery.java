@@ -56,6 +56,10 @@ final class Delivery {
     return true;
   }
 
+  long messages() {
+    return seq;
+  }
+
   private void deliver(Entry entry) {
     delivered++;
     boolean own = entry.sender() == view.me() && view.pending().isNext(entry);

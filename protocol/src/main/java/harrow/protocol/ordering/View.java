@@ -517,6 +517,11 @@ public final class View {
     return delivery.delivered();
   }
 
+  /** Unlike {@link #delivered}, it counts no markers or pieces. */
+  public long messagesDelivered() {
+    return delivery.messages();
+  }
+
   public long id() {
     return id;
   }

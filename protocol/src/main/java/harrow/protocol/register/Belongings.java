@@ -36,11 +36,12 @@ public final class Belongings {
     if (register == null) {
       register = registrar.open(group).register;
     }
+    long version = register.version() + registrar.otherVersions.version();
     if (view != viewSeen
-        || register.version() != versionSeen
+        || version != versionSeen
         || (lacksCredentials && station.credentials.arrivals() != arrivalsSeen)) {
       viewSeen = view;
-      versionSeen = register.version();
+      versionSeen = version;
       arrivalsSeen = station.credentials.arrivals();
       latest = read(register, members);
       lacksCredentials =
@@ -59,6 +60,10 @@ public final class Belongings {
         .filter(Registration::isJoin)
         .forEach(each -> generations.put(each.device(), each.credential().generation()));
     generations.keySet().removeIf(device -> !from.belongs(device));
+    registrar
+        .otherVersions
+        .unknownTo(from)
+        .forEach(each -> generations.put(each.name(), each.generation()));
     SequencedMap<String, Belonging.Present> present = new LinkedHashMap<>();
     for (Member member : members) {
       Registration registered = from.find(member.name());

@@ -49,7 +49,7 @@ final class Corroboration {
   private long view;
 
   private Roster roster = Roster.EMPTY;
-  private Register.Absent absent = new Register.Absent(List.of(), false, false);
+  private Register.Absent absent = Register.Absent.NOBODY;
   private byte @Nullable [] statement;
   private long list;
   private boolean isCorroborated;
@@ -112,8 +112,8 @@ final class Corroboration {
   }
 
   /** Whether the list rests on one member's word, although the view has others. */
-  boolean isLacking() {
-    return !isCorroborated && roster.size() > 2;
+  boolean isLacking(Roster members) {
+    return !isCorroborated && members.size() > 2;
   }
 
   /** An edge that was made anew may have lost a request at its other end. */
@@ -123,7 +123,7 @@ final class Corroboration {
   }
 
   boolean isIdle() {
-    return !isLacking() && owed.isEmpty();
+    return !isLacking(roster) && owed.isEmpty();
   }
 
   /**
@@ -132,7 +132,7 @@ final class Corroboration {
    * @param isBehind whether some neighbour may know of more absent devices
    */
   boolean poll(Set<Link> neighbours, boolean isBehind, boolean isCalm) {
-    boolean seeks = isLacking() && !isBehind;
+    boolean seeks = isLacking(roster) && !isBehind;
     if (!seeks && owed.isEmpty()) {
       return false;
     }

@@ -55,9 +55,6 @@ final class CrossCheck {
   private final Set<String> checkedWith = new HashSet<>();
   private boolean isNeeded = true;
 
-  /** It stays set, or all the nodes of a thin site would ask when their congestion is forgotten. */
-  private boolean uplinkIsThin;
-
   // The rest is of one view, and has an entry for each of its members at most.
   private Roster roster = Roster.EMPTY;
   private boolean hasChosen;
@@ -98,10 +95,9 @@ final class CrossCheck {
     }
     hasChosen = true;
     for (Link link : List.copyOf(links.all())) {
-      uplinkIsThin |= link.isCongested();
+
       if (checkedWith.size() + witnesses.size() < WITNESSES
           && link.hasSession()
-          && !(link.isFar() && uplinkIsThin)
           && !link.isDown()
           && roster.indexOf(link.name()) >= 0
           && !neighbours.contains(link)
@@ -144,11 +140,7 @@ final class CrossCheck {
     if (isIdle()) {
       return;
     }
-    uplinkIsThin |=
-        witnesses
-            .entrySet()
-            .removeIf(
-                each -> each.getValue().answer == Answer.UNASKED && each.getKey().isCongested());
+
     witnesses.forEach((link, witness) -> {
       if (witness.answer == Answer.UNASKED && isCalm && hasRoom(link)) {
         witness.answer = Answer.AWAITED;

@@ -14,8 +14,6 @@ import java.util.function.Consumer;
 
 /** Registrations from one neighbour that wait to be checked, mostly for want of a credential. */
 final class Inbox {
-  /** For one neighbour, over all groups. Overflow is dropped, and found by a new comparison. */
-  private static final int MAX_WAITING = 2 * Roster.MAX_MEMBERS;
 
   private final Station station;
   private final Registrar registrar;
@@ -32,7 +30,7 @@ final class Inbox {
   }
 
   void addAll(List<byte[]> registrations) {
-    int most = MAX_WAITING / Math.max(1, registrar.memberships());
+    int most = registrar.mostWaiting();
     for (byte[] encoded : registrations) {
       Registration registration = new Registration(encoded);
       if (waiting.size() < most) {
@@ -86,7 +84,8 @@ final class Inbox {
   boolean mayConcernAbsent(Roster roster) {
     return overflowed
         || (!waiting.isEmpty()
-            && waiting.keySet().stream().anyMatch(device -> roster.indexOf(device) < 0));
+            && waiting.values().stream()
+                .anyMatch(each -> !register.isListed(each.credential(), roster)));
   }
 
   boolean isEmpty() {

@@ -48,6 +48,7 @@ final class Neighbour {
   private final Register register;
   private final Pacer pacer;
   private final Inbox inbox;
+  private final SightingExchange sightings;
   private final SharedViews shared;
 
   /**
@@ -93,16 +94,19 @@ final class Neighbour {
     this.roster = roster;
     pacer = registrar.pacer;
     inbox = new Inbox(station, registrar, register, link);
+    sightings = new SightingExchange(registrar, register, link, shared);
     isStranger = isBehind || roster.indexOf(link.name()) < 0;
   }
 
   /** The lower end of an edge begins the comparison. */
   void open() {
     mustOpen = true;
+    sightings.restart();
   }
 
   void onView(Roster next) {
     roster = next;
+    sightings.onView();
     List<String> owed = new ArrayList<>(owedOfAbsent);
     owedOfAbsent.clear();
     if (!shared.include(link.name())) {
@@ -114,9 +118,15 @@ final class Neighbour {
 
   void owe(String device) {
     boolean sighted =
-        roster.indexOf(device) >= 0
+        isShownByView(device)
             || (shared.showed(link.name(), device) && register.belongs(device) && !isSmall());
     (sighted ? owedOfPresent : owedOfAbsent).add(device);
+  }
+
+  /** A visitor that has come to belong is listed as a visitor until the next view. */
+  private boolean isShownByView(String device) {
+    int place = roster.indexOf(device);
+    return place >= 0 && (roster.get(place).belongs() || !register.belongs(device));
   }
 
   /** All of a small group's register costs less than a change of view, so nothing is put off. */
@@ -140,6 +150,10 @@ final class Neighbour {
       }
       case RegisterFrame.Inquiry _ -> {
         // It was sent before the two were neighbours, and their comparison answers it.
+        return;
+      }
+      case RegisterFrame.Sightings theirs -> {
+        sightings.receive(theirs);
         return;
       }
       case RegisterFrame.Attest _, RegisterFrame.Attestation _ ->
@@ -168,6 +182,9 @@ final class Neighbour {
   }
 
   private void onDescription(RegisterFrame theirs) {
+    if (isCompared) {
+      sightings.restart();
+    }
     unanswered = theirs;
     mustOpen = false;
     hasBegun = true;
@@ -178,6 +195,7 @@ final class Neighbour {
 
   /** The first half of a poll: takes in what it has sent. */
   void absorb(boolean isCalm) {
+    sightings.absorb();
     inbox.drain(device -> {
       owedOfAbsent.remove(device);
       owedOfPresent.remove(device);
@@ -232,7 +250,7 @@ final class Neighbour {
   boolean mayKnowMore() {
     hasBeenDone |= isDone();
     if (isFellow()) {
-      return hasWarned;
+      return hasWarned || !sightings.hasTakenAll();
     }
     return hasSpoken ? !isDone() : isStranger && roster.indexOf(link.name()) >= 0;
   }
@@ -258,11 +276,17 @@ final class Neighbour {
         || !owedOfAbsent.isEmpty()
         || !owedOfPresent.isEmpty()
         || !inbox.isEmpty()
+        || sightings.hasWork()
         || link.isFlooded();
   }
 
   boolean isDone() {
-    return isCompared && saidDone && !inbox.mayConcernAbsent(roster);
+    return isCompared && saidDone && !inbox.mayConcernAbsent(roster) && sightings.hasTakenAll();
+  }
+
+  /** How many devices it has said to belong, if it has yet to name them all. Otherwise 0. */
+  int unfinishedCount() {
+    return isDone() ? 0 : sightings.countHeard();
   }
 
   /**
@@ -270,9 +294,27 @@ final class Neighbour {
    *
    * @param sideIsDone whether this node holds all that its own side knows of absent devices
    * @param isCalm whether no view is changing, so that there is time for bulk
-   * @param missesAny whether this node knows of any absent device
    */
-  void tell(boolean sideIsDone, boolean isCalm, boolean missesAny) {
+  void tell(boolean sideIsDone, boolean isCalm, Register.Absent absent) {
+    sightings.review(absent);
+    boolean isMember = roster.indexOf(link.name()) >= 0;
+    if (isMember) {
+      sightings.tell(isCalm);
+    }
+    tellRegistrations(sideIsDone && sightings.hasGivenAll(), isCalm, !absent.names().isEmpty());
+    if (isMember && isBehindOnAbsent(absent) && !link.isFlooded()) {
+      sightings.forewarn();
+    }
+  }
+
+  private boolean isBehindOnAbsent(Register.Absent absent) {
+    return (!isCompared && !isFellow())
+        || !owedOfAbsent.isEmpty()
+        || !sightings.hasGivenAll()
+        || (absent.hasUnnamed() && !shared.include(link.name()));
+  }
+
+  private void tellRegistrations(boolean sideIsDone, boolean isCalm, boolean missesAny) {
     if (link.isFlooded()) {
       return;
     }
@@ -365,8 +407,7 @@ final class Neighbour {
       return waits ? Math.min(Updates.MOST, owedOfAbsent.size()) : Updates.MOST;
     }
 
-    Share share =
-        owedOfAbsent.isEmpty() ? unhurried() : link.isCongested() ? Share.MODEST : Share.PRESSING;
+    Share share = owedOfAbsent.isEmpty() ? unhurried() : Share.forAbsent(link);
     if (isCalm && pacer.allows(link, share)) {
       return FAR_BATCH;
     }

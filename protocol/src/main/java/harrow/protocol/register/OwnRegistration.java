@@ -11,6 +11,7 @@ import harrow.protocol.link.Links;
 import harrow.protocol.roster.Member;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Station;
+import harrow.protocol.wire.Reader;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -33,11 +34,15 @@ final class OwnRegistration {
 
   private static final int MAX_NOTED = 16;
 
+  private static final List<byte[]> LEAVE_IS_OWED = List.of(new byte[] {1});
+  private static final List<byte[]> NOTHING_IS_OWED = List.of(new byte[] {0});
+
   final Register register;
   private final Station station;
   private final Set<Link> told = new HashSet<>();
   private final Set<String> notedBy = new TreeSet<>();
   private Wish wish = Wish.NONE;
+  private List<byte[]> records = List.of();
   private @Nullable Address reviewedAddress;
   private long correctedUs = Agenda.LONG_AGO;
   private long toldUs = Agenda.LONG_AGO;
@@ -47,8 +52,32 @@ final class OwnRegistration {
     this.register = register;
   }
 
+  /**
+   * A leave that no member has noted may yet have to outbid a join that this disk never held. Once
+   * it is noted it stands by its number alone, or an old disk would undo every later join.
+   */
+  void restore(byte[] record) {
+    boolean isOwed = new Reader(record).flag();
+    records = isOwed ? LEAVE_IS_OWED : NOTHING_IS_OWED;
+    wish = isOwed && isGranted() ? Wish.LEAVE : Wish.NONE;
+  }
+
+  /** What the disk should keep. It is the same list until something has changed. */
+  List<byte[]> records() {
+    return records;
+  }
+
+  private void oweNothing() {
+    records = records.isEmpty() ? records : NOTHING_IS_OWED;
+  }
+
+  private boolean isGranted() {
+    return station.identityIn(register.group).credential().grants(register.group);
+  }
+
   void join() {
     wish = Wish.JOIN;
+    oweNothing();
     if (isAtOdds()) {
       sign();
     }
@@ -103,6 +132,7 @@ final class OwnRegistration {
       register.put(next);
       told.clear();
       notedBy.clear();
+      records = next.isJoin() ? records : LEAVE_IS_OWED;
     }
   }
 
@@ -129,19 +159,28 @@ final class OwnRegistration {
     return wish == Wish.JOIN ? last | 1 : last;
   }
 
-  /** A leave that is only on the disk does not count, since that disk may be an old one. */
-  boolean hasLeftInThisRun() {
+  /** A leave that an earlier run saw noted does not count, since the disk may be an old one. */
+  boolean isSureToHaveLeft() {
     return wish == Wish.LEAVE;
   }
 
   boolean hasLeft() {
-    return wish == Wish.LEAVE
-        || (wish == Wish.NONE && held() instanceof Registration held && !held.isJoin());
+    return wish == Wish.LEAVE || (wish == Wish.NONE && heldLeave() != null);
+  }
+
+  /** It may have been signed under an earlier credential, and is none the worse for that. */
+  private @Nullable Registration heldLeave() {
+    return register.find(station.identity.name()) instanceof Registration latest
+            && !latest.isJoin()
+            && latest.credential().generation() <= signer().credential().generation()
+            && isGranted()
+        ? latest
+        : null;
   }
 
   /** A device that has left is in no tree, so it tells each peer that it talks to anyway (G8). */
   void announceLeave(Links links) {
-    if (!(held() instanceof Registration leave) || leave.isJoin()) {
+    if (!(heldLeave() instanceof Registration leave)) {
       return;
     }
     if (notedBy.isEmpty() && station.nowUs() - toldUs >= RETELL_US) {
@@ -167,11 +206,12 @@ final class OwnRegistration {
     }
     var _ = register.offer(theirs);
     review();
-    if (held() instanceof Registration leave && !leave.isJoin()) {
+    if (heldLeave() instanceof Registration leave) {
       if (leave.isLaterThan(theirs)) {
         told.remove(member);
       } else if (notedBy.size() < MAX_NOTED) {
         notedBy.add(member.name());
+        oweNothing();
       }
     }
   }

@@ -26,6 +26,10 @@ final class Pacer {
     Share(int parts) {
       this.parts = parts;
     }
+
+    static Share forAbsent(Link link) {
+      return link.isCongested() ? MODEST : PRESSING;
+    }
   }
 
   private final Agenda agenda;

@@ -39,10 +39,16 @@ final class Register {
    * Who belongs, and is not in some view.
    *
    * @param hasUnnamed a view listed others besides, but nothing shows that they exist
-   * @param hasUnsigned some of either kind are known only from a sighting, which no peer can be
-   *     sent
+   * @param unsigned those of the names that are known only from a sighting
+   * @param belonging how many belong in all, with the unnamed and those in the view
    */
-  record Absent(List<String> names, boolean hasUnnamed, boolean hasUnsigned) {}
+  record Absent(List<String> names, boolean hasUnnamed, List<String> unsigned, int belonging) {
+    static final Absent NOBODY = new Absent(List.of(), false, List.of(), 0);
+
+    boolean hasUnsigned() {
+      return hasUnnamed || !unsigned.isEmpty();
+    }
+  }
 
   /** Sightings without a credential, which a member can invent. One is enough to raise a doubt. */
   private static final int MAX_UNPROVED = 32;
@@ -87,11 +93,7 @@ final class Register {
     if (holder == null) {
       return Verdict.LACKS_CREDENTIAL;
     }
-    if (station.nowUs() - periodUs >= PERIOD_US) {
-      periodUs = station.nowUs();
-      changesInPeriod = new HashMap<>();
-    }
-    if (changesInPeriod.getOrDefault(offered.device(), 0) >= CHANGES_IN_PERIOD) {
+    if (hasChangedTooOften(offered.device())) {
       return Verdict.TOO_SOON;
     }
     if (!offered.isSignedBy(holder, group)) {
@@ -200,6 +202,51 @@ final class Register {
     return held == null || seenBefore || !sighting.isCoveredBy(held) ? sighting : null;
   }
 
+  /** Takes another member's sighting, which can only add to who belongs (G13). */
+  Verdict offer(Sighting offered) {
+    String device = offered.credential().device();
+    if (isRevoked(offered.credential())
+        || (signed.get(device) instanceof Registration held && offered.isCoveredBy(held))
+        || (sighted.get(device) instanceof Sighting seen
+            && seen.isJoin()
+            && !isUnproved(seen)
+            && !offered.isLaterThan(seen))) {
+      return Verdict.KNOWN;
+    }
+    if (!(station.credentials.find(offered.credential()) instanceof Credential holder)) {
+      return Verdict.LACKS_CREDENTIAL;
+    }
+    if (!offered.isJoin() || !holder.grants(group)) {
+      return Verdict.FORGED;
+    }
+    if (hasChangedTooOften(device)) {
+      return Verdict.TOO_SOON;
+    }
+    if (sighted.containsKey(device)) {
+      changesInPeriod.merge(device, 1, Integer::sum);
+    }
+    put(offered);
+    return Verdict.NEW;
+  }
+
+  private boolean hasChangedTooOften(String device) {
+    if (station.nowUs() - periodUs >= PERIOD_US) {
+      periodUs = station.nowUs();
+      changesInPeriod = new HashMap<>();
+    }
+    return changesInPeriod.getOrDefault(device, 0) >= CHANGES_IN_PERIOD;
+  }
+
+  /** The short form of what shows that a device belongs, or null if nothing does. */
+  @Nullable Sighting brief(String device) {
+    if (sighted.get(device) instanceof Sighting seen && stands(seen) && !isUnproved(seen)) {
+      return seen;
+    }
+    return signed.get(device) instanceof Registration held && held.isJoin()
+        ? Sighting.of(held.credential(), held.serial())
+        : null;
+  }
+
   /** The device has said that it does not belong, since the last view that listed it (G9). */
   void disown(Credential device) {
     if (sighted.get(device.name()) instanceof Sighting seen
@@ -237,33 +284,63 @@ final class Register {
 
   Absent absentFrom(Roster roster) {
     TreeSet<String> names = new TreeSet<>();
+    int belonging = 0;
     for (Registration each : signed.values()) {
-      if (each.isJoin() && roster.indexOf(each.device()) < 0) {
+      belonging += each.isJoin() ? 1 : 0;
+      if (each.isJoin() && !isListed(each.credential(), roster)) {
         names.add(each.device());
       }
     }
     boolean hasUnnamed = false;
-    boolean hasUnsigned = false;
+    List<String> unsigned = new ArrayList<>();
     for (Sighting each : sighted.values()) {
+      if (!stands(each)) {
+        continue;
+      }
       String device = each.credential().device();
-      if (roster.indexOf(device) < 0 && !names.contains(device) && belongs(device)) {
-        hasUnsigned = true;
+      belonging += hasSignedJoin(device) ? 0 : 1;
+      if (!isListed(each.credential(), roster) && !names.contains(device)) {
         if (isUnproved(each)) {
           hasUnnamed = true;
         } else {
           names.add(device);
+          unsigned.add(device);
         }
       }
     }
-    return new Absent(List.copyOf(names), hasUnnamed, hasUnsigned);
+    return new Absent(List.copyOf(names), hasUnnamed, unsigned, belonging);
+  }
+
+  /** A device that held the name before it was issued again does not stand in for this one. */
+  boolean isListed(CredentialName credential, Roster roster) {
+    int place = roster.indexOf(credential.device());
+    if (place < 0) {
+      return false;
+    }
+    Member listed = roster.get(place);
+    return listed.generation() >= credential.generation()
+        || (station.credentials.find(credential) instanceof Credential later
+            && station.credentials.find(listed.credential()) instanceof Credential earlier
+            && later.widens(earlier));
   }
 
   boolean belongs(String device) {
-    Registration held = signed.get(device);
-    return (held != null && held.isJoin())
-        || (sighted.get(device) instanceof Sighting seen
-            && seen.isJoin()
-            && (held == null || !seen.isCoveredBy(held)));
+    return hasSignedJoin(device) || (sighted.get(device) instanceof Sighting seen && stands(seen));
+  }
+
+  private boolean hasSignedJoin(String device) {
+    return signed.get(device) instanceof Registration held && held.isJoin();
+  }
+
+  private boolean stands(Sighting seen) {
+    return seen.isJoin()
+        && !(signed.get(seen.credential().device()) instanceof Registration held
+            && seen.isCoveredBy(held));
+  }
+
+  /** Whether that device has ever joined, visited or left. */
+  boolean knows(String device) {
+    return signed.containsKey(device) || sighted.containsKey(device);
   }
 
   @Nullable Registration find(String device) {

@@ -3,6 +3,7 @@ package harrow.protocol.register;
 import static harrow.protocol.station.Agenda.LONG_AGO;
 import static harrow.protocol.station.Agenda.SECOND;
 
+import harrow.protocol.api.Event;
 import harrow.protocol.api.Status;
 import harrow.protocol.frame.RegisterFrame;
 import harrow.protocol.link.Link;
@@ -10,6 +11,7 @@ import harrow.protocol.overlay.Tree;
 import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.station.Station;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +48,7 @@ public final class RegisterExchange {
   /** Its members of whom the register could take no note, for want of their credentials. */
   private List<Member> unwitnessed = List.of();
 
-  private Register.Absent absent = new Register.Absent(List.of(), false, false);
+  private Register.Absent absent = Register.Absent.NOBODY;
   private long versionSeen = -1;
   private long arrivalsSeen;
 
@@ -65,6 +67,18 @@ public final class RegisterExchange {
 
   private final SharedViews shared = new SharedViews();
 
+  /**
+   * Neighbours that went before they had named all who belong, and how many they had said there
+   * were (G13). Only enrolled devices can be neighbours.
+   */
+  private final Map<String, Integer> unfinished = new HashMap<>();
+
+  // The view that was installed last, and what its clients have been told of who is missing.
+  private Roster announced = Roster.EMPTY;
+  private String announcedView = "";
+  private Status.Absence told = Status.Absence.UNKNOWN;
+  private long versionTold = -1;
+
   public RegisterExchange(Station station, Registrar registrar, String group, Tree tree) {
     this.station = station;
     this.registrar = registrar;
@@ -80,8 +94,12 @@ public final class RegisterExchange {
   private void onChanged(String device) {
     restsUntilUs = LONG_AGO;
     neighbours.values().forEach(each -> each.owe(device));
-    if (versionSeen == register.version() - 1 && roster.indexOf(device) >= 0) {
-      // It is in the view, so those who are absent are the same.
+    if (versionSeen == register.version() - 1
+        && register.find(device) instanceof Registration latest
+        && latest.isJoin()
+        && register.isListed(latest.credential(), roster)
+        && roster.get(roster.indexOf(device)).belongs()) {
+      // The view has shown as much, so those who are absent are the same.
       versionSeen++;
     }
   }
@@ -108,6 +126,8 @@ public final class RegisterExchange {
     crossCheck.onView(decided);
     corroboration.onView(view, decided, movers);
     disputes.onListed(decided);
+    // One that is in the view tells the rest by way of its new neighbours.
+    unfinished.keySet().removeIf(name -> decided.indexOf(name) >= 0);
     register.witnessLost(
         unwitnessed.stream().filter(each -> decided.indexOf(each.name()) < 0).toList());
     unwitnessed = register.witness(decided.members());
@@ -146,11 +166,60 @@ public final class RegisterExchange {
     corroboration.forget(link);
     if (neighbours.remove(link) instanceof Neighbour lost) {
       lost.salvage();
+      if (lost.unfinishedCount() > absent.belonging()) {
+        unfinished.put(link.name(), lost.unfinishedCount());
+      }
     }
   }
 
   /** Returns whether those who are absent may have changed. */
   public boolean poll(boolean isCalm) {
+    boolean changed = exchangeIfDue(isCalm);
+    if (announced.size() > 0 && announced.equals(roster) && mayDifferFromTold()) {
+      versionTold = register.version();
+      Status.Absence latest = absenceFrom(roster);
+      if (!latest.equals(told)) {
+        station.effects.emit(new Event.Missing(register.group, announcedView, latest));
+      }
+      told = latest;
+    }
+    return changed;
+  }
+
+  private boolean mayDifferFromTold() {
+    return versionTold != register.version()
+        || !absent.names().equals(told.missing())
+        || isComplete(absent, roster) != told.complete();
+  }
+
+  /** Who is missing from the view that is being announced. Corrections follow as events. */
+  public Status.Absence onInstalled(String view, Roster installed) {
+    announced = installed;
+    announcedView = view;
+    told = absenceFrom(installed);
+    return told;
+  }
+
+  private boolean isComplete(Register.Absent list, Roster view) {
+    return hasCaughtUp
+        && !list.hasUnnamed()
+        && !hasSignOfMore(list, view)
+        && !crossCheck.mayKnowMore()
+        && !corroboration.isLacking(view)
+        && !anyNeighbour(Neighbour::mayKnowMore);
+  }
+
+  /** Whether more may belong than any member of the view can name. */
+  private boolean hasSignOfMore(Register.Absent list, Roster view) {
+    unfinished
+        .entrySet()
+        .removeIf(each -> each.getValue() <= list.belonging() || !register.knows(each.getKey()));
+    return registrar.otherVersions.mayBelongTo(register)
+        || (!unfinished.isEmpty()
+            && unfinished.keySet().stream().anyMatch(name -> view.indexOf(name) < 0));
+  }
+
+  private boolean exchangeIfDue(boolean isCalm) {
     if (station.nowUs() < restsUntilUs && isCalm == wasCalm && isUpToDate() && !hasTreeChanged()) {
       return false;
     }
@@ -219,13 +288,14 @@ public final class RegisterExchange {
         above |= tree.isParent(each.link);
       }
     }
+    boolean doubts = hasSignOfMore(absent, roster);
     for (Neighbour each : neighbours.values()) {
       boolean waits =
           tree.edge(each.link) != null ? below > 0 : above || below > (each.mayKnowMore() ? 1 : 0);
       each.tell(
-          !waits && (!absent.hasUnsigned() || shared.include(each.link.name())),
+          !waits && !doubts && (!absent.hasUnnamed() || shared.include(each.link.name())),
           isCalm,
-          !absent.names().isEmpty());
+          absent);
     }
     // Another is first next time, so that they share the pacer.
     if (neighbours.pollFirstEntry() instanceof Map.Entry<Link, Neighbour> first) {
@@ -258,7 +328,11 @@ public final class RegisterExchange {
     if (arrivalsSeen != station.credentials.arrivals()) {
       arrivalsSeen = station.credentials.arrivals();
       unwitnessed = unwitnessed.isEmpty() ? unwitnessed : register.witness(unwitnessed);
-      versionSeen = absent.hasUnnamed() ? -1 : versionSeen;
+      // A credential can name one that was unnamed, or show that a listed one is the same device.
+      if (absent.hasUnnamed()
+          || absent.names().stream().anyMatch(name -> roster.indexOf(name) >= 0)) {
+        versionSeen = -1;
+      }
     }
     if (versionSeen == register.version()) {
       return false;
@@ -281,18 +355,12 @@ public final class RegisterExchange {
   /** Who belongs, and is not in that view. */
   public Status.Absence absenceFrom(Roster view) {
     Register.Absent now = absentFrom(view);
-    boolean complete =
-        hasCaughtUp
-            && !now.hasUnnamed()
-            && !crossCheck.mayKnowMore()
-            && !corroboration.isLacking()
-            && !anyNeighbour(Neighbour::mayKnowMore);
     List<String> passing =
         view.members().stream()
             .filter(each -> !Registration.isJoin(each.serial()) && !register.belongs(each.name()))
             .map(Member::name)
             .toList();
-    return new Status.Absence(now.names(), complete, passing);
+    return new Status.Absence(now.names(), isComplete(now, view), passing);
   }
 
   /**

@@ -9,6 +9,7 @@ import harrow.protocol.frame.DeviceFrame.StillGone;
 import harrow.protocol.frame.Frame;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
+import harrow.protocol.roster.Roster;
 import harrow.protocol.service.Service;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Station;
@@ -23,10 +24,17 @@ public final class Registrar implements Service {
   /** Twice as many as a node can be in. Overflow forgets the one that it left longest ago. */
   private static final int MAX_REGISTERS = 2048;
 
+  /** For one neighbour, over all groups. Overflow is dropped, and leaves the list incomplete. */
+  private static final int MAX_WAITING = 2 * Roster.MAX_MEMBERS;
+
   private static final long ANNOUNCE_GAP_US = 250 * Agenda.MS;
   private static final String CREDENTIALS = "credentials";
   private static final String SIGNED = "signed";
   private static final String SIGHTED = "sighted";
+  private static final String OWED = "owed";
+  private static final String ENDED = "ended";
+  private static final String OTHER_VERSIONS = "other-versions";
+  private static final List<String> OF_A_GROUP = List.of(SIGNED, SIGHTED, OWED, ENDED);
 
   /** One group's register, and the version of it that the disk has been given. */
   private final class Kept {
@@ -34,7 +42,10 @@ public final class Registrar implements Service {
     final OwnRegistration own;
     final Disputes disputes;
     final CrossCheck crossCheck;
+    final LastMembership last = new LastMembership(station.agenda);
     long savedVersion;
+    List<byte[]> savedOwed = List.of();
+    List<byte[]> savedEnd = List.of();
 
     Kept(String group) {
       register = new Register(station, group);
@@ -46,6 +57,7 @@ public final class Registrar implements Service {
 
   public final CredentialExchange exchange;
   final Pacer pacer;
+  final OtherVersions otherVersions;
   private final Station station;
   private final Links links;
   private final String authority;
@@ -53,6 +65,7 @@ public final class Registrar implements Service {
   private final Map<String, List<byte[]>> tables;
   private final Consumer<Map<String, List<byte[]>>> disk;
   private long arrivalsSaved;
+  private long otherVersionsSaved;
   private long announcedUs = Agenda.LONG_AGO;
 
   public Registrar(
@@ -69,9 +82,11 @@ public final class Registrar implements Service {
     authority = station.identity.authority().fingerprint().substring(0, 8);
     tables = new LinkedHashMap<>(saved);
     restore(CREDENTIALS, station.credentials::restore);
+    otherVersions = new OtherVersions(station, links);
+    restore(OTHER_VERSIONS, otherVersions::restore);
     for (String table : saved.keySet()) {
       String group = table.substring(table.lastIndexOf('/') + 1);
-      if (table.equals(table(SIGNED, group)) || table.equals(table(SIGHTED, group))) {
+      if (OF_A_GROUP.stream().anyMatch(kind -> table.equals(table(kind, group)))) {
         byGroup.computeIfAbsent(group, this::restored);
       }
     }
@@ -87,6 +102,11 @@ public final class Registrar implements Service {
     restore(table(SIGHTED, group), record -> kept.register.put(Sighting.parse(record)));
     restore(table(SIGNED, group), record -> kept.register.put(new Registration(record)));
     var _ = kept.register.dropRevoked();
+    if (kept.register.knows(station.identity.name())) {
+      kept.last.presume();
+    }
+    restore(table(ENDED, group), kept.last::restore);
+    restore(table(OWED, group), kept.own::restore);
     if (kept.register.registrations().size() > 1) {
       kept.crossCheck.onRestored();
     }
@@ -118,6 +138,15 @@ public final class Registrar implements Service {
     return use(group).own;
   }
 
+  public LastMembership lastMembership(String group) {
+    return use(group).last;
+  }
+
+  /** Whether this device was in that group before its node last started. */
+  public boolean wasInEarlierRun(String group) {
+    return byGroup.get(group) instanceof Kept kept && kept.last.precedesThisRun();
+  }
+
   Disputes disputes(String group) {
     return use(group).disputes;
   }
@@ -141,15 +170,17 @@ public final class Registrar implements Service {
       if (!kept.register.hasMembership()) {
         String group = kept.register.group;
         byGroup.remove(group);
-        tables.remove(table(SIGNED, group));
-        tables.remove(table(SIGHTED, group));
+        OF_A_GROUP.forEach(kind -> tables.remove(table(kind, group)));
         return;
       }
     }
   }
 
-  int memberships() {
-    return (int) byGroup.values().stream().filter(kept -> kept.register.hasMembership()).count();
+  /** How much of what one neighbour has sent may wait to be checked, in one group. */
+  int mostWaiting() {
+    long memberships =
+        byGroup.values().stream().filter(kept -> kept.register.hasMembership()).count();
+    return MAX_WAITING / (int) Math.max(1, memberships);
   }
 
   @Override
@@ -168,7 +199,7 @@ public final class Registrar implements Service {
   private void onChallenge(Link from, Challenge challenge) {
     if (from.mayJoin(challenge.group())
         && byGroup.get(challenge.group()) instanceof Kept kept
-        && kept.own.hasLeftInThisRun()
+        && kept.own.isSureToHaveLeft()
         && !from.isFlooded()) {
       new StillGone(challenge.group(), challenge.nonce()).sendTo(from);
     }
@@ -202,6 +233,7 @@ public final class Registrar implements Service {
   public void poll() {
     if (station.nowUs() - announcedUs >= ANNOUNCE_GAP_US) {
       announcedUs = station.nowUs();
+      otherVersions.poll();
       for (Kept kept : byGroup.values()) {
         if (kept.own.hasLeft()) {
           kept.own.review();
@@ -218,8 +250,21 @@ public final class Registrar implements Service {
       arrivalsSaved = station.credentials.arrivals();
       tables.put(CREDENTIALS, station.credentials.records());
     }
+    if (otherVersionsSaved != otherVersions.version()) {
+      otherVersionsSaved = otherVersions.version();
+      changed = true;
+      tables.put(OTHER_VERSIONS, otherVersions.records());
+    }
     for (Kept kept : byGroup.values()) {
       Register register = kept.register;
+      if (!kept.savedOwed.equals(kept.own.records())
+          || !kept.savedEnd.equals(kept.last.records())) {
+        kept.savedOwed = kept.own.records();
+        kept.savedEnd = kept.last.records();
+        changed = true;
+        tables.put(table(OWED, register.group), kept.savedOwed);
+        tables.put(table(ENDED, register.group), kept.savedEnd);
+      }
       if (kept.savedVersion != register.version()) {
         kept.savedVersion = register.version();
         changed = true;

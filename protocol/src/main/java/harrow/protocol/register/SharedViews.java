@@ -4,7 +4,9 @@ import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.station.Credentials;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The members that have been in all of this one's recent views, and so share its sightings (G5).
@@ -15,11 +17,15 @@ final class SharedViews {
 
   private BitSet stayed = new BitSet();
 
+  /** The devices whose sightings have since come from other members, and not from those views. */
+  private final Set<String> reported = new HashSet<>();
+
   void onDecided(Roster old, List<Member> witnesses, boolean missedBySighting, Credentials held) {
     if (!missedBySighting) {
       // Invented members are left out, since nothing else bounds the memory that they take here.
       first = provedOf(old, held);
       stayed = first.everyone();
+      reported.clear();
     }
     stayed.and(first.placesOf(witnesses));
   }
@@ -39,8 +45,18 @@ final class SharedViews {
     return place >= 0 && stayed.get(place);
   }
 
-  /** Whether that member has itself seen that device listed. */
+  void onReported(String device) {
+    reported.add(device);
+  }
+
+  boolean wasReported(String device) {
+    return reported.contains(device);
+  }
+
+  /** Whether that member has itself seen that device listed as one that belongs. */
   boolean showed(String member, String device) {
-    return include(member) && first.indexOf(device) >= 0;
+    return include(member)
+        && first.indexOf(device) >= 0
+        && first.get(first.indexOf(device)).belongs();
   }
 }

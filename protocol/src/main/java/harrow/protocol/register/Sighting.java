@@ -6,8 +6,8 @@ import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
 
 /**
- * This node's own note that one of its views listed a device with that serial number. It stands in
- * for the registration until that arrives, and is never sent to anybody (G6).
+ * A note that some view listed a device with that serial number. It stands in for the registration
+ * until that arrives (G6), and is passed on while the device is missing (G13).
  */
 record Sighting(CredentialName credential, int serial, byte[] encoded) {
   static Sighting of(CredentialName credential, int serial) {

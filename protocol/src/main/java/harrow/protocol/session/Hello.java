@@ -73,6 +73,10 @@ record Hello(
 
   /** Empty if it is malformed, or its sender speaks none of this build's versions. */
   static Optional<Hello> parse(byte[] payload) {
+    return parseAnyVersion(payload).filter(hello -> hello.versions.overlaps(Versions.SPOKEN));
+  }
+
+  static Optional<Hello> parseAnyVersion(byte[] payload) {
     ByteBuffer in = ByteBuffer.wrap(payload);
     try {
       int index = Short.toUnsignedInt(in.getShort());
@@ -86,9 +90,7 @@ record Hello(
               ? Byte.toUnsignedInt(body.get())
               : oldest;
       Versions versions = new Versions(oldest, newest);
-      return isVersion(oldest)
-              && versions.overlaps(Versions.SPOKEN)
-              && greeting.length <= Sessions.MAX_GREETING_BYTES
+      return isVersion(oldest) && greeting.length <= Sessions.MAX_GREETING_BYTES
           ? Optional.of(
               new Hello(
                   index, versions, runKey, greeting, credential, extensions.containsKey(PASS)))

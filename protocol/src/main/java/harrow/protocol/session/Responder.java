@@ -133,6 +133,10 @@ final class Responder {
     }
     boolean otherVersion = Hello.isOfAnotherVersion(start);
     endpoint.refuse(from, otherVersion ? Reach.OTHER_VERSION : Reach.OTHER_AUTHORITY);
+    if (otherVersion) {
+      endpoint.host.shown(
+          from, new ClearDial(Arrays.copyOfRange(packet, INITIATION_NOISE, length)));
+    }
     if (strangers.take(nowUs)) {
       sendRefusal(
           from,

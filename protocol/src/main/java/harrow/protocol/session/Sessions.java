@@ -80,6 +80,9 @@ public final class Sessions {
      */
     void refused(Address address, Status.Reach why);
 
+    /** That is the dial that has just been refused for its version. */
+    default void shown(Address address, ClearDial dial) {}
+
     /**
      * Something at that address is alive, and may be unable to use its session with us. Anyone can
      * forge this, so it should do no more than bring a dial forward (S17).

@@ -1,8 +1,11 @@
 package harrow.protocol.session;
 
 import static harrow.protocol.session.Packets.INITIATION_NOISE;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import harrow.crypto.Authority;
+import harrow.crypto.Entropy;
+import harrow.crypto.Identity;
 import harrow.crypto.Noise;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -24,6 +27,16 @@ public final class Dials {
         .put(Packets.INITIATION)
         .put(INITIATION_NOISE, message)
         .array();
+  }
+
+  /** What that device sends to begin a session, if its node speaks version 6. */
+  public static byte[] ofVersionSix(Identity device) {
+    byte[] credential = device.credential().encodeWithoutDhKey();
+    Hello hello = new Hello(0, new Versions(6, 6), new byte[32], new byte[0], credential, false);
+    return unsealed(
+        new Noise(device, "harrow link 6".getBytes(US_ASCII))
+            .initiate(hello.encode(100), Entropy.seeded(6))
+            .message());
   }
 
   /** An initiation or a bare header with another stamp, and so with a new tag. */

@@ -122,7 +122,11 @@ final class Stage {
   private Map<String, List<Event>> takeEvents() {
     Map<String, List<Event>> events = new TreeMap<>();
     players.forEach((name, player) -> {
-      events.put(name, player.all(Event.class));
+      events.put(
+          name,
+          player.all(Event.class).stream()
+              .filter(each -> !(each instanceof Event.Missing))
+              .toList());
       player.forgetEvents();
     });
     return events;

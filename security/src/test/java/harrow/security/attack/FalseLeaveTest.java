@@ -36,7 +36,9 @@ class FalseLeaveTest {
     OF_ANOTHER_GROUP,
     OF_ANOTHER_INCARNATION,
     FROM_A_LATER_VIEW,
-    BACKDATED_FROM_A_LATER_VIEW
+    BACKDATED_FROM_A_LATER_VIEW,
+    FROM_FURTHER_ON,
+    WITHOUT_A_COUNT
   }
 
   @ParameterizedTest
@@ -48,16 +50,20 @@ class FalseLeaveTest {
     View view = new Implant(lost).view(GROUP);
     long its = view.roster().get(view.me()).incarnation();
     long id = view.id();
-    SignedLeave later = SignedLeave.sign(lost.identity(), GROUP, its, id + 1);
-    SignedLeave earlier = SignedLeave.sign(lost.identity(), GROUP, its + 1, id);
+    long end = SignedLeave.endOf(id, 0);
+    SignedLeave later = SignedLeave.sign(lost.identity(), GROUP, its, SignedLeave.endOf(id + 1, 0));
+    SignedLeave earlier = SignedLeave.sign(lost.identity(), GROUP, its + 1, end);
     List<SignedLeave> leaves =
         switch (lie) {
           case UNSIGNED -> List.of();
-          case SIGNED_BY_THE_LIAR -> List.of(SignedLeave.sign(liar.identity(), GROUP, its, id));
-          case OF_ANOTHER_GROUP -> List.of(SignedLeave.sign(lost.identity(), "maps", its, id));
-          case OF_ANOTHER_INCARNATION -> List.of(new SignedLeave(its, id, earlier.signature()));
+          case SIGNED_BY_THE_LIAR -> List.of(SignedLeave.sign(liar.identity(), GROUP, its, end));
+          case OF_ANOTHER_GROUP -> List.of(SignedLeave.sign(lost.identity(), "maps", its, end));
+          case OF_ANOTHER_INCARNATION -> List.of(new SignedLeave(its, end, earlier.signature()));
           case FROM_A_LATER_VIEW -> List.of(later);
-          case BACKDATED_FROM_A_LATER_VIEW -> List.of(new SignedLeave(its, id, later.signature()));
+          case BACKDATED_FROM_A_LATER_VIEW -> List.of(new SignedLeave(its, end, later.signature()));
+          case FROM_FURTHER_ON ->
+              List.of(SignedLeave.sign(lost.identity(), GROUP, its, SignedLeave.endOf(id, 1)));
+          case WITHOUT_A_COUNT -> List.of(SignedLeave.sign(lost.identity(), GROUP, its, id));
         };
     BitSet named = new BitSet();
     named.set(view.me());

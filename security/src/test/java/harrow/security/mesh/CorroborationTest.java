@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harrow.protocol.api.Memory;
 import harrow.protocol.api.Status;
 import harrow.protocol.frame.Frame;
+import harrow.protocol.frame.RegisterFrame.Sightings;
 import harrow.protocol.frame.RegisterFrame.Updates;
 import harrow.protocol.frame.RollCallFrame.Answer;
 import harrow.protocol.frame.RollCallFrame.Holding;
@@ -163,7 +164,10 @@ class CorroborationTest {
   }
 
   private static Frame withheld(Frame frame) {
-    return frame instanceof Updates ? new Updates(GROUP, true, List.of()) : frame;
+    return switch (frame) {
+      case Updates _, Sightings _ -> new Updates(GROUP, true, List.of());
+      default -> frame;
+    };
   }
 
   private static Answer withJoiner(Answer answer, Member joiner) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.crypto.CertificateAuthority;
 import harrow.crypto.Identity;
+import harrow.protocol.api.Event;
 import harrow.protocol.api.Memory;
 import harrow.protocol.api.Status;
 import harrow.protocol.frame.Codec;
@@ -60,7 +61,10 @@ class RegisterTest {
     assertThat(hosts).allMatch(host -> absenceAt(host).missing().equals(List.of("late")));
     hosts.add(mesh.start(mesh.enrol("later", GROUP), "far").join(GROUP));
     settle();
-    assertThat(absenceAt(hosts.getLast()).complete()).as("where only hearsay could tell").isFalse();
+    assertThat(absenceAt(hosts.getLast()).missing()).containsExactly("late");
+    assertThat(hosts.getLast().all(Event.Missing.class))
+        .map(Event.Missing::absence)
+        .allMatch(list -> !list.complete() || list.missing().contains("late"));
   }
 
   @ParameterizedTest
@@ -302,10 +306,22 @@ class RegisterTest {
   @ParameterizedTest
   @ValueSource(strings = {"site-0", "site-1", "far"})
   void aParentCannotWithholdNamesFromANewNodeThatHasAnotherPeer(String site) {
+    withholdFromANewNode(site, false);
+  }
+
+  @Test
+  void norIfThatPeerIsAcrossACongestedUplink() {
+    withholdFromANewNode("far", true);
+  }
+
+  private void withholdFromANewNode(String site, boolean isCongested) {
     hosts.add(1, mesh.start(mesh.enrol("fifth", GROUP), "site-0").join(GROUP));
     settle();
     Host lost = loseOne();
     Host newcomer = mesh.start(mesh.enrol("new", GROUP), site);
+    if (isCongested) {
+      new Implant(newcomer).thinUplink(mesh.nowUs(), 32_000);
+    }
     Set<String> witnesses = new HashSet<>();
     for (Host host : hosts) {
       new Implant(host)
@@ -319,7 +335,7 @@ class RegisterTest {
     new Implant(newcomer)
         .tamper((from, frame) ->
             List.of(
-                frame instanceof Updates && !witnesses.contains(from)
+                namesDevices(frame) && !witnesses.contains(from)
                     ? new Updates(GROUP, true, List.of())
                     : frame));
 
@@ -343,7 +359,7 @@ class RegisterTest {
           if (frame instanceof RegisterFrame.Attestation) {
             attestations.add(frame);
           }
-          return List.of(frame instanceof Updates ? new Updates(GROUP, true, List.of()) : frame);
+          return List.of(namesDevices(frame) ? new Updates(GROUP, true, List.of()) : frame);
         });
 
     hosts.add(newcomer.join(GROUP));
@@ -448,6 +464,10 @@ class RegisterTest {
     byte[] other = signed(hosts.getFirst().identity(), GROUP, serial);
     System.arraycopy(other, other.length - 64, forged, forged.length - 64, 64);
     return forged;
+  }
+
+  private static boolean namesDevices(Frame frame) {
+    return frame instanceof Updates || frame instanceof RegisterFrame.Sightings;
   }
 
   private static void dropRegistrations(Host host) {

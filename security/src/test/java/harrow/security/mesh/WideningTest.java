@@ -122,6 +122,24 @@ class WideningTest {
     assertBoIsOwedAsOneAndPresentAs(0);
   }
 
+  @Test
+  void aLeaveSpreadsThoughTheDeviceHasSinceBeenGrantedMore() {
+    Identity wider = bo.identity().under(mesh.ca.widen(bo.identity().credential(), List.of(BOATS)));
+    Host witness = hosts.getLast();
+    mesh.split(List.of(bo, witness));
+    mesh.runFor(10 * SECOND);
+    bo.resign(GROUP);
+    mesh.runFor(6 * SECOND);
+    bo.kill();
+    witness.kill();
+    mesh.heal();
+
+    mesh.start(wider, "far").restart(bo.disk());
+    mesh.runFor(30 * SECOND);
+
+    assertThat(ana.status().groups().getFirst().missing()).containsExactly(witness.name());
+  }
+
   private void runBoAs(Identity identity) {
     hosts.get(1).kill();
     mesh.runFor(5 * SECOND);

@@ -1,0 +1,76 @@
+package harrow.protocol.register;
+
+import harrow.protocol.frame.RollCallFrame.Holding;
+import harrow.protocol.station.Agenda;
+import harrow.protocol.wire.Reader;
+import harrow.protocol.wire.Writer;
+import java.util.BitSet;
+import java.util.List;
+import java.util.OptionalLong;
+
+/**
+ * Where this device's last membership of one group ended. Its next join says so, and a member that
+ * did not see it end there knows that it may have missed something (V24).
+ */
+public final class LastMembership {
+  private static final long NONE = 0;
+
+  /** It is no leave's end. The disk holds it during a membership, in case the node is killed. */
+  private static final long UNKNOWN = 1;
+
+  private final Agenda agenda;
+  private long end = NONE;
+  private long endedUs;
+  private boolean isOfEarlierRun;
+  private List<byte[]> records = List.of();
+
+  LastMembership(Agenda agenda) {
+    this.agenda = agenda;
+    endedUs = agenda.nowUs();
+  }
+
+  void restore(byte[] record) {
+    end = new Reader(record).id();
+    isOfEarlierRun = end != NONE;
+    records = List.of(record);
+  }
+
+  /** The register shows that there was one. The record of its end may be lost, or never written. */
+  void presume() {
+    restore(recordOf(UNKNOWN));
+  }
+
+  /** What a joiner answers a roll call with. */
+  public Holding holding() {
+    return end == NONE
+        ? new Holding(0, 0, 0, new BitSet())
+        : Holding.ofReturn(end, (agenda.nowUs() - endedUs) / Agenda.MS);
+  }
+
+  public void onJoin() {
+    records = List.of(recordOf(UNKNOWN));
+  }
+
+  /** A membership that had no view has no end. */
+  public void onLeft(OptionalLong reached) {
+    if (reached.isPresent()) {
+      end = reached.getAsLong();
+      endedUs = agenda.nowUs();
+    }
+    records = List.of(recordOf(end));
+  }
+
+  /** Whether the device was in the group before its node last started. */
+  boolean precedesThisRun() {
+    return isOfEarlierRun;
+  }
+
+  /** What the disk should keep. It is the same list until something has changed. */
+  List<byte[]> records() {
+    return records;
+  }
+
+  private static byte[] recordOf(long end) {
+    return new Writer(Long.BYTES).id(end).toBytes();
+  }
+}

@@ -1,0 +1,172 @@
+package harrow.security.mesh;
+
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.SECOND;
+import static harrow.security.mesh.Mesh.GROUP;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.crypto.Identity;
+import harrow.protocol.api.Address;
+import harrow.protocol.api.Memory;
+import harrow.protocol.api.Status;
+import harrow.protocol.frame.RegisterFrame.Updates;
+import harrow.protocol.register.Registration;
+import harrow.protocol.session.Dials;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** G8, G13, G14: what one node knew of who belongs outlasts that node's going. */
+class OutlastingTest {
+  private static final Address OLD_NODE = Address.v4(0x0a0000f0, 7400);
+
+  private final Mesh mesh = new Mesh(1, 20 * MS);
+  private final List<Host> hosts = new ArrayList<>(mesh.sites(1, 1, 10 * SECOND));
+  private final Host first = hosts.getFirst();
+
+  /** More than 16 take several frames. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 20})
+  void aSightingOutlastsTheOnlyMemberThatMadeIt(int count) {
+    List<String> lost = loseUnregistered(count);
+    arrive("ben", "far");
+    arrive("cho", "far");
+    mesh.runFor(10 * SECOND);
+    hosts.removeFirst().resign(GROUP);
+    settle();
+    hosts.forEach(host -> host.restart(host.disk()).join(GROUP));
+    arrive("eve", "further");
+    mesh.runFor(10 * SECOND);
+
+    for (Host host : hosts) {
+      assertThat(absenceAt(host).missing()).hasSameElementsAs(lost);
+      assertThat(absenceAt(host).complete()).isTrue();
+      assertThat(host.engine().bulk().belonging(GROUP).generations().keySet()).containsAll(lost);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 30, 60, 100, 200, 400})
+  void aListIsNotCompleteIfItsTellerWentBeforeItHadFinished(int afterMs) {
+    List<String> lost = loseUnregistered(20);
+    for (String name : List.of("ben", "cho")) {
+      hosts.add(mesh.start(mesh.enrol(name, GROUP), "far", List.of(first.address())).join(GROUP));
+    }
+    mesh.awaitView(30 * SECOND, hosts);
+    mesh.runFor(afterMs * MS);
+    hosts.removeFirst().freeze(true);
+    settle();
+
+    assertThat(hosts)
+        .map(OutlastingTest::absenceAt)
+        .allMatch(list -> !list.complete() || list.missing().containsAll(lost));
+  }
+
+  /** No view lists it as one that belongs, so only its registration can tell. */
+  @Test
+  void aVisitorThatComesToBelongIsSoonKnownTo() {
+    Host visitor = mesh.start(mesh.enrol("visitor", GROUP), "far");
+    arrive("ben", "further");
+    visitor.engine().visit(mesh.nowUs(), GROUP);
+    hosts.add(visitor);
+    mesh.awaitView(10 * SECOND, hosts);
+    mesh.runFor(500 * MS);
+    visitor.engine().belong(mesh.nowUs(), GROUP);
+    mesh.runFor(500 * MS);
+
+    assertThat(hosts).allMatch(host -> absenceAt(host).passing().isEmpty());
+  }
+
+  @Test
+  void aLeaveFromAnEmptiedDiskOutlastsARestart() {
+    Host dan = arrive("dan", "far");
+    dan.resign(GROUP);
+    mesh.runFor(6 * SECOND);
+    dan.join(GROUP);
+    settle();
+    hosts.remove(dan);
+    mesh.split(List.of(dan));
+    dan.restart(Memory.EMPTY).resign(GROUP);
+    dan.restart(dan.disk());
+    settle();
+    mesh.heal();
+    mesh.runFor(30 * SECOND);
+
+    assertThat(absenceAt(first).missing()).isEmpty();
+  }
+
+  @Test
+  void anEarlierCredentialDoesNotStandInForTheDevice() {
+    Host earlier = arrive("ben", "far");
+    Identity later = mesh.enrol("ben", GROUP);
+    first.internals().station().credentials.add(later.credential());
+    byte[] join = Registration.sign(later, GROUP, earlier.contact(), 1, 0).encoded();
+    new Implant(first).hear(earlier, new Updates(GROUP, true, List.of(join)));
+    mesh.runFor(10 * SECOND);
+
+    assertThat(absenceAt(first).missing()).containsExactly("ben");
+  }
+
+  @Test
+  void aDeviceOfAnotherVersionLeavesListsIncompleteUntilItIsUpgraded() {
+    arrive("ben", "far");
+    Identity cleo = mesh.enrol("cleo", GROUP);
+    mesh.inject(OLD_NODE, first.address(), Dials.ofVersionSix(cleo));
+    mesh.runFor(3 * SECOND);
+    assertThat(hosts).noneMatch(host -> absenceAt(host).complete());
+
+    first.restart(first.disk()).join(GROUP);
+    settle();
+    assertThat(hosts).noneMatch(host -> absenceAt(host).complete());
+    assertThat(first.engine().bulk().belonging(GROUP).generations()).containsKey("cleo");
+
+    hosts.add(mesh.start(cleo, "far").join(GROUP));
+    settle();
+    assertThat(hosts).allMatch(host -> absenceAt(host).complete());
+  }
+
+  @Test
+  void unlessItIsNotGrantedTheGroup() {
+    arrive("ben", "far");
+    mesh.inject(OLD_NODE, first.address(), Dials.ofVersionSix(mesh.enrol("cleo", "maps")));
+    mesh.runFor(3 * SECOND);
+
+    assertThat(hosts).allMatch(host -> absenceAt(host).complete());
+    assertThat(first.engine().bulk().belonging(GROUP).generations()).doesNotContainKey("cleo");
+  }
+
+  /** So many devices join and are lost, and no registration of theirs arrives. */
+  private List<String> loseUnregistered(int count) {
+    Implant hand = new Implant(first);
+    hand.rewrite(Updates.class, updates -> new Updates(GROUP, updates.done(), List.of()));
+    List<Host> lost = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      lost.add(mesh.start(mesh.enrol("lost-" + i, GROUP), "valley").join(GROUP));
+    }
+    hosts.addAll(lost);
+    settle();
+    lost.forEach(host -> host.freeze(true));
+    hosts.removeAll(lost);
+    settle();
+    hand.tamper((_, frame) -> List.of(frame));
+    return lost.stream().map(Host::name).toList();
+  }
+
+  private Host arrive(String name, String site) {
+    List<Address> peers = hosts.stream().map(Host::address).toList();
+    hosts.add(mesh.start(mesh.enrol(name, GROUP), site, peers).join(GROUP));
+    settle();
+    return hosts.getLast();
+  }
+
+  private void settle() {
+    mesh.awaitView(30 * SECOND, hosts);
+    mesh.runFor(4 * SECOND);
+  }
+
+  private static Status.Absence absenceAt(Host host) {
+    return host.status().groups().getFirst().absence();
+  }
+}
