@@ -40,3 +40,5 @@ The two cases send the same frames.
 **`unknown` without `proved`.** A sender that leaves sees the same whether a companion installed the next view or was cut off first ([B19](bugs/B19-unknown-yet-delivered.md)). It could learn which only by waiting without a bound, and a leave must end in 5 s.
 
 **A node of 0.1 that is off throughout an upgrade.** It has never registered and sends nothing, and 0.1 kept no record of who was in a group.
+
+**One `--peer` name for two nodes.** A silent address of a name may be a second node, or a second address of the node that answers. It sends nothing either way, so `netcheck` must be wrong about one of them. Two `--peer` entries tell them apart.

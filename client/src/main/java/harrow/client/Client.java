@@ -62,6 +62,7 @@ public final class Client implements AutoCloseable {
       Thread.ofPlatform().daemon().name("harrow-client").unstarted(this::serve);
   private volatile Session session;
   private volatile Runnable afterBatch = () -> {};
+  private volatile Consumer<Absence> absences = _ -> {};
   private final Store store = new Store(this::session, this::call);
   private final Keeping keeping = new Keeping(this::session, this::keep, this::call);
 
@@ -70,7 +71,14 @@ public final class Client implements AutoCloseable {
     this.socket = socket;
     this.listener = listener;
     this.session =
-        new Session(Connection.open(socket, clock), this::tell, wanted, positions, store, keeping);
+        new Session(
+            Connection.open(socket, clock),
+            this::tell,
+            this::tellAbsence,
+            wanted,
+            positions,
+            store,
+            keeping);
   }
 
   /** Connects to the node that {@link NodeSocket#find} finds. */
@@ -109,6 +117,19 @@ public final class Client implements AutoCloseable {
    */
   public void afterEachBatch(Runnable task) {
     afterBatch = task;
+  }
+
+  /**
+   * Has the listener's thread say who is missing from each view, just before its {@link
+   * Event.View}, and again whenever the node corrects that. Call it before joining. Read an outcome
+   * with the latest for its own view: {@link #status} may already speak of a later one.
+   */
+  public void onAbsence(Consumer<Absence> hearer) {
+    absences = hearer;
+  }
+
+  private void tellAbsence(Absence absence) {
+    call(() -> absences.accept(absence));
   }
 
   /**
@@ -322,7 +343,8 @@ public final class Client implements AutoCloseable {
 
   /** Under the lock, so that a group which is being left is not joined again. */
   private synchronized void resume(Connection connection) {
-    session = new Session(connection, this::tell, wanted, positions, store, keeping);
+    session =
+        new Session(connection, this::tell, this::tellAbsence, wanted, positions, store, keeping);
     if (isClosed()) {
       session.close();
     }

@@ -35,6 +35,10 @@ final class Positions {
     var _ = isPassing ? passing.add(group) : passing.remove(group);
   }
 
+  boolean isPassing(String group) {
+    return passing.contains(group);
+  }
+
   /** Returns the request to join a group. */
   ObjectNode join(String group) {
     ObjectNode request = Wire.request("join").put("group", group);
@@ -43,7 +47,7 @@ final class Positions {
     }
     Position heard = byGroup.get(group);
     return heard == null
-        ? request
+        ? request.put("first", true)
         : request.put("after_view", heard.view()).put("after_seq", heard.seq());
   }
 }

@@ -37,6 +37,10 @@ final class Session {
     final CompletableFuture<Event.Left> left = new CompletableFuture<>();
     // An outcome may name a view that has just been replaced.
     final SequencedMap<String, List<Member>> views = new LinkedHashMap<>();
+
+    /** Whether a visit has become a join, if that was asked. */
+    CompletableFuture<?> belongs = CompletableFuture.completedFuture(null);
+
     boolean leaving;
   }
 
@@ -48,6 +52,7 @@ final class Session {
 
   private final Connection connection;
   private final Consumer<Event> listener;
+  private final Consumer<Absence> absences;
   private final Set<String> wanted;
   private final Positions positions;
   private final Map<String, Membership> memberships = new LinkedHashMap<>();
@@ -66,6 +71,7 @@ final class Session {
   Session(
       Connection connection,
       Consumer<Event> listener,
+      Consumer<Absence> absences,
       Set<String> wanted,
       Positions positions,
       Store store,
@@ -76,18 +82,28 @@ final class Session {
     this.wanted = wanted;
     this.connection = connection;
     this.listener = listener;
+    this.absences = absences;
   }
 
   String node() {
     return connection.node();
   }
 
-  /** A client that is in the group already stays as it came. */
+  /** A visit changes nothing for a client that has joined, but a join ends a mere visit. */
   synchronized CompletableFuture<Event.View> join(String group, boolean passing) {
-    if (!memberships.containsKey(group)) {
+    Membership membership = memberships.get(group);
+    if (membership == null) {
       positions.setPassing(group, passing);
     }
-    return join(group);
+    if (membership == null || membership.leaving || passing) {
+      return join(group);
+    }
+    if (positions.isPassing(group)) {
+      positions.setPassing(group, false);
+      membership.belongs = askForList(Wire.request("belong").put("group", group));
+    }
+    CompletableFuture<?> belongs = membership.belongs;
+    return join(group).thenCompose(view -> belongs.thenApply(_ -> view));
   }
 
   CompletableFuture<List<String>> resign(String group) {
@@ -260,7 +276,12 @@ final class Session {
       case "message" -> onMessage(json);
       case "stored" -> calls.succeed(Wire.text(json, "ref"), StoreWire.stamp(json));
       case "rekeying" -> listener.accept(new Event.Rekeying(Wire.text(json, "group")));
-      case "view" -> onView(Wire.view(json));
+      case "view" -> {
+        absences.accept(Wire.absence(json));
+        onView(Wire.view(json));
+      }
+      case "missing" -> absences.accept(Wire.absence(json));
+      case "belongs" -> complete(awaitedLists.remove(Wire.text(json, "ref")), List.of());
       case "gap" -> onGap(json);
       case "kept", "kept_through", "keeping_failed" -> keeping.take(json);
       case "saved" -> findSend(json).ifPresent(send -> send.onSaved.accept(json));
@@ -365,6 +386,7 @@ final class Session {
       lost = new HashMap<>(memberships);
       open = sends.values().stream().map(Open::outcome).toList();
       asked = List.copyOf(statuses);
+      memberships.forEach(this::keepWanting);
       memberships.clear();
     }
     listener.accept(new Event.Disconnected());
@@ -388,15 +410,19 @@ final class Session {
   private synchronized @Nullable Membership remember(Event.View view) {
     Membership membership = memberships.get(view.group());
     if (membership != null) {
-      if (!membership.leaving) {
-        wanted.add(view.group());
-      }
+      keepWanting(view.group(), membership);
       membership.views.put(view.view(), view.members());
       if (membership.views.size() > VIEWS_REMEMBERED) {
         membership.views.pollFirstEntry();
       }
     }
     return membership;
+  }
+
+  private void keepWanting(String group, Membership membership) {
+    if (!membership.leaving) {
+      wanted.add(group);
+    }
   }
 
   private synchronized List<Member> membersOf(String view, Open send) {
@@ -411,10 +437,12 @@ final class Session {
   }
 
   private synchronized @Nullable Membership forget(Event.Left left) {
+    Membership membership = memberships.remove(left.group());
     if (!left.nodeWentAway()) {
       wanted.remove(left.group());
+    } else if (membership != null) {
+      keepWanting(left.group(), membership);
     }
-    Membership membership = memberships.remove(left.group());
     if (membership != null && membership.leaving) {
       store.unwatch(left.group());
     }

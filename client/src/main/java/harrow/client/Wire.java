@@ -53,6 +53,15 @@ final class Wire {
         json.path("next_seq").asLong(1));
   }
 
+  static Absence absence(JsonNode json) {
+    return new Absence(
+        text(json, "group"),
+        text(json, "view"),
+        texts(json, "missing"),
+        json.path("missing_complete").asBoolean(),
+        texts(json, "passing"));
+  }
+
   static Event.Gap gap(JsonNode json) {
     return new Event.Gap(
         text(json, "group"), text(json, "view"), text(json, "reason"), texts(json, "devices"));

@@ -446,4 +446,43 @@ class ClientTest {
   private static Event.Message from(String member, String text) {
     return new Event.Message("g", "v", 1, Member.parse(member), new Payload.Text(text));
   }
+
+  @Test
+  void aJoinAfterAVisitMakesTheDeviceBelong() throws Exception {
+    var _ = client.visit("h");
+    assertThat(request().path("first").asBoolean()).isTrue();
+    var joined = client.join("h");
+    var _ = client.status();
+    JsonNode belong = request();
+    assertThat(belong.path("op").asText()).isEqualTo("belong");
+    say("{'event':'view','group':'h','view':'w','me':'a/2','members':['a/2']}");
+    say("{'event':'belongs','group':'h','ref':%s}".formatted(belong.get("ref")));
+
+    assertThat(joined.get().view()).isEqualTo("w");
+  }
+
+  @Test
+  void aJoinThatHadNoViewYetIsMadeAgain() throws Exception {
+    var _ = client.leave("g");
+    var _ = client.join("h");
+    request();
+    request();
+    node.close();
+    accept();
+
+    assertThat(request().path("group").asText()).isEqualTo("h");
+  }
+
+  @Test
+  void whoIsMissingIsToldBeforeEachViewAndWhenItChanges() throws Exception {
+    BlockingQueue<Object> told = new LinkedBlockingQueue<>();
+    client.onAbsence(told::add);
+    listener = told::add;
+    say("{'event':'view','group':'g','view':'w','me':'a/1','members':['a/1'],'missing':['b']}");
+    say("{'event':'missing','group':'g','view':'w','missing':['b','c'],'missing_complete':true}");
+
+    assertThat(told.take()).isEqualTo(new Absence("g", "w", List.of("b"), false, List.of()));
+    assertThat(told.take()).isInstanceOf(Event.View.class);
+    assertThat(told.take()).isEqualTo(new Absence("g", "w", List.of("b", "c"), true, List.of()));
+  }
 }

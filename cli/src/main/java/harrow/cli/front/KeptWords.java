@@ -74,7 +74,6 @@ public final class KeptWords {
     List<String> reached = Words.names(sent.reached());
     List<String> owed =
         Stream.concat(Words.names(sent.missing()).stream(), away.stream())
-            .filter(name -> !reached.contains(name))
             .distinct()
             .sorted()
             .toList();

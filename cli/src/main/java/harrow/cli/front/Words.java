@@ -75,9 +75,7 @@ public final class Words {
   private static String confirmed(Outcome.Confirmed outcome, List<String> away, boolean complete) {
     List<String> reached = names(outcome.reached());
     List<String> missing =
-        Stream.concat(
-                names(outcome.missing()).stream(),
-                away.stream().filter(name -> !reached.contains(name)))
+        Stream.concat(names(outcome.missing()).stream(), away.stream())
             .distinct()
             .sorted()
             .toList();

@@ -130,7 +130,7 @@ record Diagnosis(
   private static Diagnosis granted(Status self, Status.Peer peer, List<String> groups) {
     for (String group : groups) {
       boolean mine = grants(self.grants(), group);
-      if (!mine || !grants(peer.grants(), group)) {
+      if (!mine || !(peer.way().toRelay() || grants(peer.grants(), group))) {
         return about(
             peer,
             "not_granted",

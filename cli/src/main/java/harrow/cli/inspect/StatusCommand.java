@@ -8,6 +8,10 @@ import harrow.client.Status;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -25,6 +29,10 @@ import picocli.CommandLine.Option;
     })
 public final class StatusCommand implements Callable<Integer> {
   private static final Duration REFRESH = Duration.ofMillis(500);
+
+  /** Others put a node out that is silent for about so long. */
+  private static final Duration STALE = Duration.ofSeconds(2);
+
   private static final String CLEAR = "\033[2J";
   private static final String HOME = "\033[H";
   private static final String ERASE_LINE = "\033[K";
@@ -59,16 +67,31 @@ public final class StatusCommand implements Callable<Integer> {
   }
 
   private void watch(Client client) throws InterruptedException {
-    String gone = json ? "{\"error\":\"the node is not running\"}" : "The node is not running.";
     String shown = "";
+    Future<Status> asked = client.status();
     while (!System.out.checkError()) {
-      String page = client.status().thenApply(this::render).exceptionally(_ -> gone).join();
+      String page = pageOf(asked);
       if (!page.equals(shown)) {
         show(page, shown.isEmpty());
         shown = page;
       }
       Thread.sleep(REFRESH);
+      asked = asked.isDone() ? client.status() : asked;
     }
+  }
+
+  private String pageOf(Future<Status> asked) throws InterruptedException {
+    try {
+      return render(asked.get(STALE.toMillis(), TimeUnit.MILLISECONDS));
+    } catch (ExecutionException _) {
+      return trouble("is not running");
+    } catch (TimeoutException _) {
+      return trouble("is not answering");
+    }
+  }
+
+  private String trouble(String what) {
+    return json ? "{\"error\":\"the node " + what + "\"}" : "The node " + what + ".";
   }
 
   private void show(String page, boolean first) {

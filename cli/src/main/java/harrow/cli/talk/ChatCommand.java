@@ -51,15 +51,16 @@ public final class ChatCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    try (Client aside = node.connect(_ -> {});
-        ChatScreen screen = ChatScreen.open()) {
-      ChatRoom room = new ChatRoom(group, screen, Narrator.asking(aside));
+    try (ChatScreen screen = ChatScreen.open()) {
+      Narrator narrator = new Narrator();
+      ChatRoom room = new ChatRoom(group, screen, narrator);
       Stay stay = new Stay();
       try (Client client =
           node.connect(event -> {
             room.on(event);
             stay.on(event);
           })) {
+        client.onAbsence(narrator.absences::note);
         client
             .keeping()
             .consume(

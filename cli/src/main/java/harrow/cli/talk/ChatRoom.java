@@ -87,7 +87,7 @@ final class ChatRoom {
             + " "
             + line.text
             + "  ["
-            + KeptWords.outcome(outcome, narrator.away(group, outcome))
+            + KeptWords.outcome(outcome, narrator.absences.away(group, outcome))
             + "]");
   }
 
@@ -102,8 +102,8 @@ final class ChatRoom {
     open.remove(line);
     allConfirmed &= outcome instanceof Outcome.Confirmed;
     redraw();
-    boolean complete = narrator.knowsAllAway(group, outcome);
-    String ending = Words.outcome(outcome, narrator.away(group, outcome), complete);
+    boolean complete = narrator.absences.knowsAllAway(group, outcome);
+    String ending = Words.outcome(outcome, narrator.absences.away(group, outcome), complete);
     print(Ink.BOLD.on(name + ":") + " " + line.text + "  [" + ending + "]");
   }
 

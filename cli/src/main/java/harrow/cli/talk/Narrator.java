@@ -2,10 +2,8 @@ package harrow.cli.talk;
 
 import harrow.cli.front.Ink;
 import harrow.cli.front.Words;
-import harrow.client.Client;
 import harrow.client.Event;
 import harrow.client.Member;
-import harrow.client.Outcome;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -13,11 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /** Tells of joins, leaves, splits, merges, gaps and forgeries in plain sentences. */
 final class Narrator {
@@ -25,36 +20,14 @@ final class Narrator {
   private static final int MOST_QUOTABLE = 128;
 
   private final Queue<Event.Message> unproved = new ArrayDeque<>();
-  private final Function<String, List<String>> missingFrom;
+
   private final Map<String, Event.View> views = new ConcurrentHashMap<>();
+
+  /** As each view began. A first joiner may be missed for a moment before the next. */
   private final Map<String, List<String>> lost = new ConcurrentHashMap<>();
 
-  /** The view in which each group's missing were last asked for at an outcome. */
-  private final Map<String, String> askedIn = new ConcurrentHashMap<>();
-
-  private final Predicate<String> knowsAllMissing;
-
-  /** The latest view of each group in which the node was found to know all who are missing. */
-  private final Map<String, String> completeIn = new ConcurrentHashMap<>();
-
-  /** Takes ways to learn who belongs to a group and is away, and whether those are all. */
-  Narrator(Function<String, List<String>> missingFrom, Predicate<String> knowsAllMissing) {
-    this.missingFrom = missingFrom;
-    this.knowsAllMissing = knowsAllMissing;
-  }
-
-  static Narrator asking(Client aside) {
-    GroupLookup lookup = new GroupLookup(aside);
-    Set<String> awaited = ConcurrentHashMap.newKeySet();
-    return new Narrator(
-        lookup::missing,
-        group -> {
-          if (awaited.add(group)) {
-            lookup.awaitAllMissing(group);
-          }
-          return lookup.knowsAllMissing(group);
-        });
-  }
+  /** The command's client must keep it up to date. */
+  final Absences absences = new Absences();
 
   Optional<String> tell(Event event) {
     return switch (event) {
@@ -111,43 +84,8 @@ final class Narrator {
     };
   }
 
-  /** Whether {@link #away}, if it is asked next, leaves nobody out. A lone node cannot know. */
-  boolean knowsAllAway(String group, Outcome outcome) {
-    if (!(outcome instanceof Outcome.Confirmed sent) || sent.alone()) {
-      return false;
-    }
-    if (!sent.view().equals(completeIn.get(group)) && knowsAllMissing.test(group)) {
-      completeIn.put(group, sent.view());
-      askedIn.remove(group);
-    }
-    return sent.view().equals(completeIn.get(group));
-  }
-
-  /**
-   * The names that were in no position to get a message. Its outcome may follow a heal, so these
-   * are not only the missing, but also those who have come since its view. Any thread may ask.
-   */
-  List<String> away(String group, Outcome outcome) {
-    Event.View latest = views.get(group);
-    if (latest == null || !(outcome instanceof Outcome.Confirmed sent)) {
-      return lost.getOrDefault(group, List.of());
-    }
-    if (!sent.view().equals(askedIn.put(group, sent.view()))) {
-      // A newcomer is told who is missing after its first view, and before its first outcome.
-      lost.merge(group, missingFrom.apply(group), Narrator::union);
-    }
-    List<String> missing = lost.getOrDefault(group, List.of());
-    List<String> reached = Words.names(sent.reached());
-    List<String> present = names(latest.members(), member -> !sent.missing().contains(member));
-    return union(missing, present).stream().filter(name -> !reached.contains(name)).toList();
-  }
-
-  private static List<String> union(List<String> some, List<String> others) {
-    return Stream.concat(some.stream(), others.stream()).distinct().toList();
-  }
-
   private String change(Event.View view) {
-    List<String> missing = missingFrom.apply(view.group());
+    List<String> missing = absences.from(view.group(), view.view()).missing();
     List<String> wasLost = lost.getOrDefault(view.group(), List.of());
     lost.put(view.group(), missing);
     Event.View before = views.put(view.group(), view);
@@ -158,6 +96,7 @@ final class Narrator {
           ? "You are alone in %s. Key %s.".formatted(view.group(), key)
           : "You are in %s with %s. Key %s.".formatted(view.group(), Words.list(others), key);
     }
+
     List<String> here = Words.names(view.members());
     List<String> gone = names(before.members(), member -> !here.contains(member.name()));
     List<String> came = names(view.members(), member -> !before.members().contains(member));

@@ -8,6 +8,7 @@ import harrow.cli.front.KeptWords;
 import harrow.cli.front.Lifetime;
 import harrow.cli.front.NodeOption;
 import harrow.cli.front.Words;
+import harrow.client.Absence;
 import harrow.client.Client;
 import harrow.client.Event;
 import harrow.client.Outcome;
@@ -52,6 +53,9 @@ import picocli.CommandLine.Parameters;
     })
 public final class PubCommand implements Callable<Integer> {
   private static final int RESENDS = 5;
+
+  /** It is not 1, since a script that sent those messages again at once would only repeat them. */
+  private static final int KEPT_FOR_TOO_FEW = 3;
 
   /** What is said of every stable message of a view, until any news but a message is heard. */
   private record Refrain(String view, long news, String words) {}
@@ -129,13 +133,17 @@ public final class PubCommand implements Callable<Integer> {
   private final Phaser open = new Phaser(1);
   private final Printer printer = new Printer();
   private final Stay stay = new Stay();
-  private Narrator narrator = new Narrator(_ -> List.of(), _ -> false);
+  private final Absences absences = new Absences();
+  private final FirstReports reports = new FirstReports();
   private Quorum quorum = new Quorum(1);
   private Duration search = Duration.ZERO;
   private final AtomicLong fellShort = new AtomicLong();
+  private final AtomicLong keptForTooFew = new AtomicLong();
   private final AtomicLong news = new AtomicLong();
   private volatile @Nullable Refrain refrain;
   private volatile @Nullable Thread listener;
+  private Event.@Nullable View current;
+  private volatile Roll roll = new Roll(List.of(), absences.latest(""));
   private volatile boolean allConfirmed = true;
 
   @Override
@@ -151,6 +159,9 @@ public final class PubCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "the message is not text in this locale: send it on standard input, which takes any bytes");
     }
+    if (key != null && Words.isGarbled(key)) {
+      throw new IllegalArgumentException("the key is not text in this locale");
+    }
     if ((key != null || path != null) && keep == null) {
       throw new IllegalArgumentException("--key and --file need --keep, such as --keep 24h");
     }
@@ -159,22 +170,20 @@ public final class PubCommand implements Callable<Integer> {
           "--keep goes without --resend, and --file without --key or --whole");
     }
     file = path == null ? null : FileSend.of(path);
-    try (Client aside = node.connect(_ -> {})) {
-      narrator = Narrator.asking(aside);
-      quorum = new Quorum(needed);
+    quorum = new Quorum(needed);
+    try (Client client = node.connect(this::hear)) {
       // A node that knows of no other has nobody to find, and a later view is no use to --view.
-      if (view == null && !NodeOption.await(aside.status()).peers().isEmpty()) {
+      if (view == null && !NodeOption.await(client.status()).peers().isEmpty()) {
         search = Collections.min(List.of(Quorum.SEARCH, hold()));
       }
-      try (Client client = node.connect(event -> hear(event, new GroupLookup(aside)))) {
-        client.afterEachBatch(printer::flush);
-        NodeOption.await(client.visit(group));
-        try {
-          stay.during(() -> sendAll(client));
-        } finally {
-          open.arriveAndAwaitAdvance();
-          printer.flush();
-        }
+      client.onAbsence(this::hearAbsence);
+      client.afterEachBatch(printer::flush);
+      NodeOption.await(client.visit(group));
+      try {
+        stay.during(() -> sendAll(client));
+      } finally {
+        open.arriveAndAwaitAdvance();
+        printer.flush();
       }
     }
     if (fellShort.get() > 0) {
@@ -184,6 +193,12 @@ public final class PubCommand implements Callable<Integer> {
                   Words.count(fellShort.get(), "message"),
                   needed == 2 ? "nobody else in " + group : "fewer than " + needed + " members"));
     }
+    if (keptForTooFew.get() > 0) {
+      System.err.printf(
+          "harrow pub: saved %s before this node had learned who belongs to %s, so any device that it had not heard of is left out%n",
+          Words.count(keptForTooFew.get(), "message"), group);
+      return allConfirmed ? KEPT_FOR_TOO_FEW : 1;
+    }
     return allConfirmed ? 0 : 1;
   }
 
@@ -191,10 +206,26 @@ public final class PubCommand implements Callable<Integer> {
     return Duration.ofMillis(Math.round(holdS * 1000));
   }
 
-  private void hear(Event event, GroupLookup lookup) {
-    var _ = narrator.tell(event);
+  private void hearAbsence(Absence absence) {
+    absences.note(absence);
+    news.incrementAndGet();
+    if (current instanceof Event.View same && same.view().equals(absence.view())) {
+      count(same);
+    }
+    if (absence.complete()) {
+      reports.release();
+    }
+  }
+
+  private void count(Event.View present) {
+    roll = new Roll(present.members(), absences.from(group, present.view()));
+    quorum.on(present, roll.absence().passing());
+  }
+
+  private void hear(Event event) {
     if (event instanceof Event.View next) {
-      quorum.on(next, lookup.belonging(group));
+      current = next;
+      count(next);
     }
     stay.on(event);
     if (!(event instanceof Event.Message)) {
@@ -243,36 +274,60 @@ public final class PubCommand implements Callable<Integer> {
       return;
     }
     open.register();
-    var fate =
-        keep == null
-            ? Fate.ofPlain(client.send(send))
-            : Fate.ofKept(
-                key == null
-                    ? client.keeping().send(send, keep)
-                    : client.keeping().send(send, keep, key));
-    var _ = fate.thenAccept(end -> report(line, end.outcome(), end.id()));
+    if (keep == null) {
+      var _ = client.send(send).thenAccept(outcome -> report(line, new Fate(outcome, null), roll));
+      return;
+    }
+    var saved =
+        key == null ? client.keeping().send(send, keep) : client.keeping().send(send, keep, key);
+    var keptFor = saved.handle((_, _) -> roll);
+    var _ = Fate.ofKept(saved).thenAcceptBoth(keptFor, (fate, then) -> report(line, fate, then));
   }
 
   private void sendFile(Client client, FileSend sent, Saved saved)
       throws IOException, InterruptedException {
+    Roll keptFor = roll;
     Outcome outcome = NodeOption.await(saved.outcome());
     open.register();
-    report(0, outcome, saved.id());
-    if (Ink.writesToTerminal()
-        && !json
-        && outcome instanceof Outcome.Confirmed confirmed
-        && !confirmed.alone()) {
+    report(0, new Fate(outcome, saved.id()), keptFor);
+    if (!(outcome instanceof Outcome.Confirmed confirmed) || confirmed.alone()) {
+      return;
+    }
+    if (minMembers != null && minMembers > 1 && quorum.holds(confirmed)) {
+      sent.awaitHolders(client, group, saved.id(), minMembers, hold());
+    }
+    if (Ink.writesToTerminal() && !json) {
+      reports.release();
       sent.follow(client, group, saved.id(), Words.names(confirmed.reached()));
     }
   }
 
+  private void report(long line, Fate fate, Roll keptFor) {
+    Outcome outcome = fate.outcome();
+    reports.make(
+        () -> {
+          if (fate.id() != null && !keptFor.isWhole(roll)) {
+            keptForTooFew.incrementAndGet();
+          }
+          print(line, outcome, fate.id());
+        },
+        outcome instanceof Outcome.Confirmed sent
+            && !sent.alone()
+            && !absences.knowsAllAway(group, outcome));
+  }
+
   /** The id is that of a message that has been kept. */
-  private void report(long line, Outcome outcome, @Nullable String id) {
+  private void print(long line, Outcome outcome, @Nullable String id) {
     if (outcome instanceof Outcome.Stable stable
         && refrain instanceof Refrain known
         && known.view().equals(stable.view())
         && known.news() == news.get()) {
       printer.line(label(line) + known.words());
+    } else if (keep != null && id == null && outcome instanceof Outcome.Unknown) {
+      // Of a kept message, that outcome would say that it is saved.
+      allConfirmed = false;
+      complain(
+          line, "the node did not say whether it saved this; look in `harrow log " + group + "`");
     } else {
       describe(line, outcome, id);
     }
@@ -291,8 +346,8 @@ public final class PubCommand implements Callable<Integer> {
       allConfirmed = false;
     }
 
-    boolean complete = narrator.knowsAllAway(group, outcome);
-    List<String> away = narrator.away(group, outcome);
+    boolean complete = absences.knowsAllAway(group, outcome);
+    List<String> away = absences.away(group, outcome);
     if (outcome instanceof Outcome.Confirmed sent
         && !quorum.holds(sent)
         && !(isEnoughToKeep && away.size() + sent.missing().size() > 0)) {
@@ -311,16 +366,23 @@ public final class PubCommand implements Callable<Integer> {
     String text =
         id == null
             ? Words.outcome(outcome, away, complete)
-            : KeptWords.outcome(outcome, away) + "; id " + id;
+            : KeptWords.outcome(outcome, away)
+                + (file == null ? "" : "; the file itself follows")
+                + "; id "
+                + id;
     if (confirmed) {
       printer.line(label(line) + text);
     } else {
-      printer.flush();
-      System.err.println(label(line) + text);
+      complain(line, text);
     }
     if (keep == null && complete && outcome instanceof Outcome.Stable sent && quorum.holds(sent)) {
       refrain = new Refrain(sent.view(), newsSoFar, text);
     }
+  }
+
+  private void complain(long line, String text) {
+    printer.flush();
+    System.err.println(label(line) + text);
   }
 
   /** Lines count from 1; a message that is not one of many has line 0. */

@@ -1,5 +1,6 @@
 package harrow.cli.talk;
 
+import harrow.cli.front.Words;
 import harrow.client.Event;
 import harrow.client.Member;
 import harrow.client.Outcome;
@@ -29,9 +30,9 @@ final class Quorum {
     this.size = size;
   }
 
-  synchronized void on(Event.View view, Set<String> belonging) {
-    view.members().forEach(member -> counted.remove(member.name()));
-    counted.addAll(belonging);
+  synchronized void on(Event.View view, List<String> passing) {
+    counted.addAll(Words.names(view.members()));
+    passing.forEach(counted::remove);
     counted.add(view.me().name());
     present = suffice(view.members());
     if (present) {

@@ -89,10 +89,10 @@ public final class SubCommand implements Callable<Integer> {
     if (resume != null && groups.size() > 1) {
       throw new IllegalArgumentException("--resume keeps the place in one group");
     }
-    try (Client aside = node.connect(_ -> {});
-        Bookmark bookmark = resume == null ? null : new Bookmark(resume)) {
-      Narrator narrator = Narrator.asking(aside);
+    try (Bookmark bookmark = resume == null ? null : new Bookmark(resume)) {
+      Narrator narrator = new Narrator();
       try (Client client = node.connect(event -> show(event, narrator))) {
+        client.onAbsence(narrator.absences::note);
         if (bookmark == null) {
           consume(client);
         } else {

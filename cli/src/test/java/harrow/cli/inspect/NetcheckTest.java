@@ -151,4 +151,39 @@ class NetcheckTest {
   private static Status.Peer peer(String name, String address, String reach) {
     return new Status.Peer(name, "", address, reach, 1, 1452, List.of());
   }
+
+  @Test
+  void aRelayNeedsNoGrant() {
+    Status self =
+        new Status(
+            "ana",
+            "",
+            status.uplink(),
+            status.listen(),
+            "",
+            List.of("ops"),
+            List.of(),
+            peers,
+            given,
+            twins,
+            List.of(),
+            Map.of(),
+            Map.of(),
+            List.of(),
+            Map.of(),
+            List.of());
+    Status.Peer relay =
+        new Status.Peer(
+            "hub",
+            "",
+            "192.0.2.5:7400",
+            "up",
+            1,
+            1232,
+            List.of(),
+            new Status.Way("", false, true, 0, false));
+
+    assertThat(Diagnosis.of(self, new Target("hub", List.of(), true), relay, List.of("ops")).ok())
+        .isTrue();
+  }
 }

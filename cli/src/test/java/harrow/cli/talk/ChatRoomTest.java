@@ -18,7 +18,7 @@ class ChatRoomTest implements ChatScreen {
   private static final Member BEN = Member.parse("ben/1");
 
   private final List<String> lines = new ArrayList<>();
-  private final ChatRoom room = new ChatRoom("g", this, new Narrator(_ -> List.of(), _ -> true));
+  private final ChatRoom room = new ChatRoom("g", this, new Narrator());
 
   @Test
   void aNameThatIsNotProvedIsMarked() {

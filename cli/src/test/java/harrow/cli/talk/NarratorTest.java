@@ -3,6 +3,7 @@ package harrow.cli.talk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.cli.front.Words;
+import harrow.client.Absence;
 import harrow.client.Event;
 import harrow.client.Member;
 import harrow.client.Outcome;
@@ -13,7 +14,8 @@ import org.junit.jupiter.api.Test;
 class NarratorTest {
   private List<String> missing = List.of();
   private boolean complete;
-  private final Narrator narrator = new Narrator(_ -> missing, _ -> complete);
+  private final Narrator narrator = new Narrator();
+  private int views;
 
   @Test
   void tellsALeaveFromASplitAndAJoinFromAMerge() {
@@ -32,41 +34,63 @@ class NarratorTest {
   void aMemberThatReturnsBeforeTheOutcomeDidNotGetTheMessage() {
     missing = List.of("c");
     view("a/1", "b/1");
-    Outcome outcome = new Outcome.Stable("v", 1, List.of(Member.parse("a/1"), Member.parse("b/1")));
-    assertThat(narrator.away("g", outcome)).containsExactly("c");
+    Outcome outcome =
+        new Outcome.Stable("v1", 1, List.of(Member.parse("a/1"), Member.parse("b/1")));
+    assertThat(narrator.absences.away("g", outcome)).containsExactly("c");
 
     missing = List.of();
     view("a/1", "b/1", "c/1");
-    assertThat(narrator.away("g", outcome)).containsExactly("c");
+    assertThat(narrator.absences.away("g", outcome)).containsExactly("c");
   }
 
   @Test
   void aNewcomerLearnsWhoIsMissingOnlyAfterItsView() {
     view("a/1", "b/1");
     missing = List.of("c");
-    Outcome outcome = new Outcome.Stable("v", 1, List.of(Member.parse("a/1"), Member.parse("b/1")));
-    assertThat(narrator.away("g", outcome)).containsExactly("c");
+    correct();
+    Outcome outcome =
+        new Outcome.Stable("v1", 1, List.of(Member.parse("a/1"), Member.parse("b/1")));
+    assertThat(narrator.absences.away("g", outcome)).containsExactly("c");
   }
 
   @Test
   void nobodyIsToldThatAllWereReachedUntilTheNodeKnowsWhoBelongs() {
     view("a/1", "b/1");
-    Outcome outcome = new Outcome.Stable("v", 1, List.of(Member.parse("a/1"), Member.parse("b/1")));
+    Outcome outcome =
+        new Outcome.Stable("v1", 1, List.of(Member.parse("a/1"), Member.parse("b/1")));
     assertThat(said(outcome)).isEqualTo("stable: reached 2 members; others may be missing");
     missing = List.of("c");
     complete = true;
+    correct();
     assertThat(said(outcome)).isEqualTo("stable: reached 2 of 3 members; missing c");
   }
 
+  @Test
+  void aLaterViewsListIsNotTakenForAnEarlierOnes() {
+    view("a/1", "b/1");
+    Outcome outcome =
+        new Outcome.Stable("v1", 1, List.of(Member.parse("a/1"), Member.parse("b/1")));
+    complete = true;
+    view("a/1", "b/1");
+
+    assertThat(said(outcome)).isEqualTo("stable: reached 2 members; others may be missing");
+  }
+
   private String said(Outcome outcome) {
-    boolean all = narrator.knowsAllAway("g", outcome);
-    return Words.outcome(outcome, narrator.away("g", outcome), all);
+    boolean all = narrator.absences.knowsAllAway("g", outcome);
+    return Words.outcome(outcome, narrator.absences.away("g", outcome), all);
+  }
+
+  private void correct() {
+    narrator.absences.note(new Absence("g", "v" + views, missing, complete, List.of()));
   }
 
   private String view(String... names) {
+    views++;
+    correct();
     List<Member> members = Stream.of(names).map(Member::parse).toList();
     return narrator
-        .tell(new Event.View("g", "v", members.getFirst(), members, List.of(), "k", 1))
+        .tell(new Event.View("g", "v" + views, members.getFirst(), members, List.of(), "k", 1))
         .get();
   }
 }

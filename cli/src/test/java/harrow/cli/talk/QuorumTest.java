@@ -7,7 +7,6 @@ import harrow.client.Member;
 import harrow.client.Outcome;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -38,8 +37,7 @@ class QuorumTest {
   private static Quorum seeing(Quorum quorum, String... names) {
     List<Member> members = members(names);
     quorum.on(
-        new Event.View("g", "v", members.getFirst(), members, List.of(), "k", 1),
-        Set.of("ben", "cho"));
+        new Event.View("g", "v", members.getFirst(), members, List.of(), "k", 1), List.of("pat"));
     return quorum;
   }
 

@@ -142,6 +142,8 @@ final class ClientSocket implements Connection, Outlet {
         case Notice.Rejected rejected -> application.error(nowUs, rejected.reason());
         case Notice.Hello _,
             Notice.Gap _,
+            Notice.Missing _,
+            Notice.Belongs _,
             Notice.Revoked _,
             Notice.Reloaded _,
             Notice.Resigned _ -> {}

@@ -1,14 +1,10 @@
 package harrow.node.clients;
 
 import harrow.protocol.api.Event;
-import harrow.protocol.api.Status;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The clients that hear one membership, and what a latecomer must be told to catch up. */
@@ -17,25 +13,15 @@ final class Audience {
 
   private static final long NEVER = Long.MAX_VALUE;
 
-  /** Nodes that meet have one view within this time (promise 6). */
-  private static final long MEETING_US = 10_000_000;
-
   private final String group;
   private final List<Session> sessions = new ArrayList<>();
   private final List<Session> putOut = new ArrayList<>();
 
-  /** Those that have yet to hear who was already away when they came, and whom each has seen go. */
-  private final Map<Session, Set<String>> newcomers = new LinkedHashMap<>();
+  private final Map<Session, Warned> warned = new LinkedHashMap<>();
 
   private Event.@Nullable View view;
   private long nextSeq;
   private boolean rekeying;
-
-  /** Whether nobody was known to be away when the present view, of this node alone, was told. */
-  private boolean beganUnaware;
-
-  /** When it has since heard of others. */
-  private long metUs = NEVER;
 
   Audience(String group) {
     this.group = group;
@@ -65,7 +51,7 @@ final class Audience {
 
   void attach(Session session) {
     sessions.add(session);
-    newcomers.put(session, new HashSet<>());
+    warned.put(session, new Warned());
     if (view != null) {
       session.tell(new Notice.View(view, nextSeq));
       tellOfAbsence(session, view);
@@ -81,57 +67,44 @@ final class Audience {
     seeOut(session, new Notice.Left(group, reason, false));
   }
 
-  /**
-   * Returns whether a client had to be put out instead.
-   *
-   * @param rejoining clients that have joined again, whose positions are for the next membership
-   */
-  boolean install(Event.View next, List<Session> rejoining) {
+  /** The rejoining are clients whose positions are for the next membership. */
+  void install(Event.View next, List<Session> rejoining) {
     List<Notice.Gap> gaps = view == null ? List.of() : Gaps.between(view, next);
-    if (view != null && !newcomers.isEmpty()) {
+    if (view != null) {
       List<String> gone = Gaps.gone(view, next);
-      newcomers.values().forEach(seenToGo -> seenToGo.addAll(gone));
+      warned.values().forEach(each -> each.add(gone));
     }
     view = next;
-    beganUnaware = false;
-    metUs = NEVER;
+
     nextSeq = 1;
     rekeying = false;
-    boolean anyPutOut = offer(new Notice.View(next, nextSeq));
+    var _ = offer(new Notice.View(next, nextSeq));
     sessions.stream()
         .filter(session -> !rejoining.contains(session))
         .forEach(session -> tellOfAbsence(session, next));
     gaps.forEach(this::tellAll);
-    return anyPutOut;
   }
 
-  boolean hasNewcomers() {
-    return view != null && !newcomers.isEmpty();
-  }
-
-  /** Tells the newcomers who is away. Returns whether other members may yet name some. */
-  boolean brief(Status.Absence absence, long nowUs) {
-    if (!(view instanceof Event.View current)) {
-      return false;
+  void correct(Event.Missing missing) {
+    if (view != null) {
+      view = view.withAbsence(missing.absence());
+      tellAll(new Notice.Missing(missing));
     }
-    if (absence.missing().isEmpty()) {
-      beganUnaware = current.members().size() == 1;
-    } else if (beganUnaware) {
-      // Only a peer that it is meeting can have named them. The next view shows who is really away.
-      metUs = Math.min(metUs, nowUs);
-      if (nowUs - metUs < MEETING_US) {
-        return true;
+  }
+
+  /** Tells each client of the absent that it does not know of, and returns when to do so again. */
+  long brief(long nowUs) {
+    long dueUs = NEVER;
+    if (view instanceof Event.View current) {
+      for (Map.Entry<Session, Warned> client : warned.entrySet()) {
+        List<String> away = client.getValue().review(current, nowUs);
+        if (!away.isEmpty()) {
+          client.getKey().tell(Gaps.ofAbsent(current, away));
+        }
+        dueUs = Math.min(dueUs, client.getValue().dueUs());
       }
     }
-    newcomers
-        .entrySet()
-        .removeIf(newcomer -> {
-          Optional<Notice.Gap> gap =
-              Gaps.onArrival(absence.missing(), newcomer.getValue(), current);
-          gap.ifPresent(newcomer.getKey()::tell);
-          return gap.isPresent() || absence.complete();
-        });
-    return !newcomers.isEmpty() && current.members().size() > 1;
+    return dueUs;
   }
 
   void warn(Event.Forgery forgery) {
@@ -164,7 +137,7 @@ final class Audience {
   }
 
   private void seeOut(Session session, Notice.Left left) {
-    newcomers.remove(session);
+    warned.remove(session);
     if (left.reason().equals(SLOW)) {
       session.positions.put(group, Position.LOST);
     }

@@ -13,8 +13,9 @@ import java.util.stream.Stream;
  *
  * <p>Within a view nothing is missed, and members that move together from one view to the next have
  * delivered the same (V9). So a message can pass a client by in only three ways: it is sent by a
- * member that has gone on without this one, or by one that now comes from another view, or while
- * the client was not attached.
+ * device that has gone on without this one, or by one that has since been in another view, or while
+ * the client was not attached. The protocol says which leavers and joiners prove otherwise (V10,
+ * V24).
  */
 final class Gaps {
   private Gaps() {}
@@ -35,10 +36,9 @@ final class Gaps {
         : Optional.of(gap(view, Gap.Reason.REJOIN, List.of()));
   }
 
-  /** The gap for a client that came during a split. It knows of those that it has seen go. */
-  static Optional<Gap> onArrival(List<String> missing, Set<String> seenToGo, Event.View view) {
-    List<String> away = missing.stream().filter(name -> !seenToGo.contains(name)).toList();
-    return away.isEmpty() ? Optional.empty() : Optional.of(gap(view, Gap.Reason.SPLIT, away));
+  /** The gap for devices that are away, though the client has not seen them go. */
+  static Gap ofAbsent(Event.View view, List<String> devices) {
+    return gap(view, Gap.Reason.SPLIT, devices);
   }
 
   static List<String> gone(Event.View old, Event.View next) {

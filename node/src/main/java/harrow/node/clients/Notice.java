@@ -30,6 +30,8 @@ public sealed interface Notice {
     }
   }
 
+  record Missing(Event.Missing missing) implements Notice {}
+
   record Rekeying(String group) implements Notice {}
 
   record Message(Event.Message message) implements Notice {}
@@ -57,6 +59,9 @@ public sealed interface Notice {
 
   /** The answer to {@link Request.Resign}, with some members that have noted it so far. */
   record Resigned(String group, @Nullable String ref, List<String> notedBy) implements Notice {}
+
+  /** The answer to {@link Request.Belong}. */
+  record Belongs(String group, @Nullable String ref) implements Notice {}
 
   /** A request was not carried out. The connection stays usable. */
   record Rejected(String reason, @Nullable String group, @Nullable String ref) implements Notice {}

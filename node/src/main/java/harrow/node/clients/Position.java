@@ -4,4 +4,7 @@ package harrow.node.clients;
 public record Position(String view, long seq) {
   /** Of a client that was put out, which has missed whatever it had no room for. */
   static final Position LOST = new Position("", 0);
+
+  /** Of a client that says neither how far it had heard, nor that it is new to the group. */
+  public static final Position UNSAID = new Position("", -1);
 }

@@ -40,6 +40,9 @@ public sealed interface Request {
   /** Ends the device's belonging to the group. */
   record Resign(String group, @Nullable String ref) implements Request {}
 
+  /** A client that joined in passing makes the device belong after all. */
+  record Belong(String group, @Nullable String ref) implements Request {}
+
   /** An empty view stands for any. */
   record Send(
       String group,

@@ -25,9 +25,6 @@ final class Seat {
   /** Beyond it, a client that joins and leaves again and again during its own leave is refused. */
   private static final int MAX_DEFERRED = 64;
 
-  /** How often it asks who is away, for the few round trips in which a joiner learns that. */
-  private static final long CATCH_UP_POLL_US = 250_000;
-
   private final String group;
   private final Protocol protocol;
   private final Sends sends;
@@ -84,9 +81,8 @@ final class Seat {
   void join(long nowUs, Session session, boolean isPassing) {
     withdrawPutOut(nowUs);
     if (phase == Phase.TAKEN) {
-      if (!isPassing && !belongs) {
-        belongs = true;
-        protocol.belong(nowUs, group);
+      if (!isPassing) {
+        belong(nowUs, session);
       }
       audience.attach(session);
       return;
@@ -101,6 +97,15 @@ final class Seat {
     }
     if (phase == Phase.VACANT) {
       admitWaiting(nowUs);
+    }
+  }
+
+  /** That client is no longer only passing. */
+  void belong(long nowUs, Session session) {
+    passing.remove(session);
+    if (phase != Phase.TAKEN || !belongs) {
+      belongs = true;
+      protocol.belong(nowUs, group);
     }
   }
 
@@ -163,9 +168,13 @@ final class Seat {
       }
       case Event.Outcome outcome -> sends.close(outcome);
       case Event.View view -> {
-        return audience.install(view, waiting) || audience.hasNewcomers();
+        audience.install(view, waiting);
+        return true;
       }
-      case Event.Missing _ -> {}
+      case Event.Missing missing -> {
+        audience.correct(missing);
+        return true;
+      }
       case Event.Rekeying _ -> audience.rekey();
       case Event.Forgery forgery -> audience.warn(forgery);
       case Event.Left left -> {
@@ -192,8 +201,7 @@ final class Seat {
     if (phase == Phase.TAKEN) {
       throttle(nowUs, audience.holdingUp());
     }
-    boolean catchingUp = audience.hasNewcomers() && audience.brief(protocol.absence(group), nowUs);
-    return Math.min(parked.expire(nowUs), catchingUp ? nowUs + CATCH_UP_POLL_US : Long.MAX_VALUE);
+    return Math.min(parked.expire(nowUs), audience.brief(nowUs));
   }
 
   private void withdrawPutOut(long nowUs) {

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -43,6 +44,7 @@ public final class Switchboard {
   }
 
   static final String STOPPING = "the node is stopping";
+  private static final String NOT_JOINED = "this client has not joined ";
 
   /** Of the 5 s in which a node must be gone, the rest is for its clients and its own end. */
   private static final long STOP_US = 4_500_000;
@@ -55,6 +57,7 @@ public final class Switchboard {
   private final Map<String, Seat> seats = new LinkedHashMap<>();
   private final List<Session> sessions = new ArrayList<>();
   private final Sends sends = new Sends(this::review);
+  private final Returns returns = new Returns();
   private final Protocol protocol;
   private final Disk disk;
   private long lastSessionId;
@@ -127,6 +130,7 @@ public final class Switchboard {
   /** The client is gone, which leaves all its groups. */
   public void disconnect(long nowUs, Session session) {
     session.disconnect();
+    returns.onDisconnect(session);
     sessions.remove(session);
     leaveAll(nowUs, session, "disconnected");
   }
@@ -134,10 +138,8 @@ public final class Switchboard {
   public void handle(long nowUs, Session session, Request request) {
     switch (request) {
       case Request.Send send -> send(nowUs, session, send);
-      case Request.Join join -> {
-        join.after().ifPresent(heard -> session.positions.put(join.group(), heard));
-        join(nowUs, session, join);
-      }
+      case Request.Join join -> join(nowUs, session, join);
+      case Request.Belong belong -> belong(nowUs, session, belong);
       case Request.Leave leave -> leave(nowUs, session, leave.group());
       case Request.ForStore(StoreRequest asked) when store != null ->
           store.handle(nowUs, session, asked);
@@ -212,7 +214,14 @@ public final class Switchboard {
       session.tell(new Notice.Rejected(reason, group, null));
     } else {
       session.wantKept(group, request.kept());
+      boolean isUnsaid = request.after().equals(Optional.of(Position.UNSAID));
+      if (!isUnsaid || returns.mayBeReturning(group) || protocol.wasInEarlierRun(group)) {
+        request.after().ifPresent(heard -> session.positions.put(group, heard));
+      }
       seat.join(nowUs, session, request.passing());
+      if (isUnsaid && seat.holds(session)) {
+        returns.onJoin(session, group);
+      }
       // A join that was refused must leave nothing behind.
       session.wantKept(group, request.kept() && seat.holds(session));
       if (store != null && request.kept() && seat.holds(session)) {
@@ -222,11 +231,22 @@ public final class Switchboard {
     tendSoon();
   }
 
+  private void belong(long nowUs, Session session, Request.Belong request) {
+    String group = request.group();
+    if (seats.get(group) instanceof Seat seat && seat.holds(session)) {
+      seat.belong(nowUs, session);
+      session.tell(new Notice.Belongs(group, request.ref()));
+    } else {
+      session.tell(new Notice.Rejected(NOT_JOINED + group, group, request.ref()));
+    }
+  }
+
   private void leave(long nowUs, Session session, String group) {
     Seat seat = seats.get(group);
     if (seat == null || !seat.holds(session)) {
-      session.tell(new Notice.Rejected("this client has not joined " + group, group, null));
+      session.tell(new Notice.Rejected(NOT_JOINED + group, group, null));
     } else {
+      returns.onLeave(session, group);
       seat.leave(nowUs, session, "requested");
       tendSoon();
     }

@@ -36,7 +36,10 @@ final class Weights {
           case Notice.Message(Event.Message message) -> message.payload().bytes().length;
           case Notice.View(Event.View view, long _) ->
               (long) NAME_BYTES * view.members().size()
-                  + (long) REFERENCE_BYTES * view.movedWith().size();
+                  + (long) REFERENCE_BYTES * view.movedWith().size()
+                  + of(view.absence());
+          case Notice.Missing(Event.Missing missing) -> of(missing.absence());
+          case Notice.Belongs done -> of(done.ref());
           case Notice.Outcome(String group, String ref, Result result, String id) ->
               of(id) + of(group) + of(ref) + of(result);
           case Notice.Resigned done -> of(done.ref()) + (long) NAME_BYTES * done.notedBy().size();
@@ -54,6 +57,10 @@ final class Weights {
   /** What a send's outcome will weigh, as far as that is known beforehand. */
   static long ofOutcome(String group, String ref) {
     return RECORD_BYTES + of(group) + of(ref);
+  }
+
+  private static long of(Status.Absence absence) {
+    return (long) REFERENCE_BYTES * (absence.missing().size() + absence.passing().size());
   }
 
   private static long of(Result result) {

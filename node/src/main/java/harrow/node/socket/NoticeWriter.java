@@ -45,6 +45,8 @@ public final class NoticeWriter {
       }
       case Notice.View view -> view(view.view(), view.nextSeq());
       case Notice.Gap gap -> gap(gap);
+      case Notice.Missing(Event.Missing missing) -> missing(missing);
+      case Notice.Belongs belongs -> belongs(belongs);
       case Notice.Forgery(Event.Forgery forgery) -> forgery(forgery);
       case Notice.Rekeying rekeying -> begin("rekeying", rekeying.group());
       case Notice.Left left -> left(left);
@@ -128,10 +130,30 @@ public final class NoticeWriter {
     json.writeStringField("me", view.me());
     strings("members", view.members());
     strings("moved_with", view.movedWith());
+    absence(view.absence());
     json.writeStringField("key_id", view.keyId());
     json.writeNumberField("next_seq", nextSeq);
     if (view.audit() != null) {
       audit(view.audit());
+    }
+  }
+
+  private void missing(Event.Missing missing) throws IOException {
+    begin("missing", missing.group());
+    json.writeStringField("view", missing.view());
+    absence(missing.absence());
+  }
+
+  private void absence(Status.Absence absence) throws IOException {
+    strings("missing", absence.missing());
+    json.writeBooleanField("missing_complete", absence.complete());
+    strings("passing", absence.passing());
+  }
+
+  private void belongs(Notice.Belongs belongs) throws IOException {
+    begin("belongs", belongs.group());
+    if (belongs.ref() != null) {
+      json.writeStringField("ref", belongs.ref());
     }
   }
 
@@ -238,9 +260,7 @@ public final class NoticeWriter {
     json.writeStringField("view", group.view());
     json.writeStringField("key_id", group.keyId());
     strings("members", group.members());
-    strings("missing", group.missing());
-    json.writeBooleanField("missing_complete", group.absence().complete());
-    strings("passing", group.absence().passing());
+    absence(group.absence());
     json.writeNumberField("held_sends", group.heldSends());
     json.writeStringField("held_because", group.heldBecause());
     strings("waiting_for", group.waitingFor());

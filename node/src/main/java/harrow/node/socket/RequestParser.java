@@ -47,6 +47,7 @@ public final class RequestParser {
           "group",
           "after_view",
           "after_seq",
+          "first",
           "passing",
           "ref",
           "text",
@@ -160,6 +161,7 @@ public final class RequestParser {
               new KeptParser(this).consumer(),
               new KeptParser(this).after());
       case "resign" -> new Request.Resign(group(), fields.containsKey("ref") ? ref() : null);
+      case "belong" -> new Request.Belong(group(), fields.containsKey("ref") ? ref() : null);
       case "leave" -> new Request.Leave(group());
       case "put" -> new Request.ForStore(new StoreParser(this).put());
       case "watch" -> new Request.ForStore(new StoreRequest.Watch(group()));
@@ -171,13 +173,13 @@ public final class RequestParser {
       case "probe" -> new Request.Probe(Addresses.parse(string("address")));
       default ->
           throw new IllegalArgumentException(
-              "'op' must be join, leave, send, put, watch, claim, release, log, follow, ack, receipts, upload, download, cancel, resign, status, reload, revoke or probe");
+              "'op' must be join, leave, send, put, watch, claim, release, log, follow, ack, receipts, upload, download, cancel, belong, resign, status, reload, revoke or probe");
     };
   }
 
   private Optional<Position> after() {
     if (!fields.containsKey("after_view") && !fields.containsKey("after_seq")) {
-      return Optional.empty();
+      return flag("first") ? Optional.empty() : Optional.of(Position.UNSAID);
     }
     String view = string("after_view");
     require(view.length() <= MAX_VIEW_CHARS, "'after_view' is not the id of a view");

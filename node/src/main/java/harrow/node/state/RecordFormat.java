@@ -16,7 +16,8 @@ import java.util.zip.CRC32;
 
 /**
  * The text of a {@link RecordLog}. A header gives the version, and each later line has a table's
- * name, a record in base64 and a checksum. Damage costs only the lines that it touches.
+ * name, a record in base64 and a checksum. Damage costs only the lines that it touches, even in the
+ * header. So a later version must change the checksum too.
  */
 final class RecordFormat {
   private static final String HEADER = "harrow-register 1";
@@ -57,11 +58,9 @@ final class RecordFormat {
       throw new IOException("it is larger than " + (MAX_BYTES >> 20) + " MiB");
     }
     try (BufferedReader in = Files.newBufferedReader(file, ISO_8859_1)) {
-      if (in.readLine() instanceof String header && !header.equals(HEADER)) {
-        throw new IOException("it does not begin with '" + HEADER + "'");
-      }
+      boolean lacksHeader = in.readLine() instanceof String header && !header.equals(HEADER);
       Map<String, List<byte[]>> tables = new LinkedHashMap<>();
-      int damaged = 0;
+      int damaged = lacksHeader ? 1 : 0;
       for (String line = in.readLine(); line != null; line = in.readLine()) {
         String[] words = line.split(" ", 3);
         if (words.length == 3 && words[2].equals(checksum(words[0], words[1]))) {
@@ -71,6 +70,9 @@ final class RecordFormat {
         } else {
           damaged++;
         }
+      }
+      if (lacksHeader && tables.isEmpty()) {
+        throw new IOException("it does not begin with '" + HEADER + "'");
       }
       return new Contents(tables, damaged);
     } catch (IllegalArgumentException e) {

@@ -13,11 +13,13 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -36,11 +38,21 @@ import org.jspecify.annotations.Nullable;
  * survives a kill, however slow the disk is.
  */
 final class RecordLog implements Closeable {
+  /** Makes what has been written to a file durable. */
+  interface Sync {
+    void force(FileChannel channel) throws IOException;
+  }
+
   /** A log this short is not worth rewriting. */
   private static final int SLACK_BYTES = 64 << 10;
 
   private final Path file;
   private final Consumer<String> warn;
+  private final Sync disk;
+
+  /** The kernel reports a failure to one sync alone, so the next must wait for its verdict. */
+  private final Object syncing = new Object();
+
   private final ScheduledExecutorService writer = Executors.newSingleThreadScheduledExecutor();
   private final ExecutorService syncer = Executors.newSingleThreadExecutor();
 
@@ -55,11 +67,18 @@ final class RecordLog implements Closeable {
   /** Null if the file is absent or may end in a torn record, so that it must be rewritten. */
   private @Nullable FileChannel log;
 
+  private @Nullable Object logKey;
+  private long logBytes;
   private long rewriteAtBytes;
   private @Nullable Future<?> retries;
   private boolean released;
 
   RecordLog(Path file, Consumer<String> warn) {
+    this(file, warn, channel -> channel.force(false));
+  }
+
+  RecordLog(Path file, Consumer<String> warn, Sync disk) {
+    this.disk = disk;
     this.file = file;
     this.warn = warn;
   }
@@ -99,6 +118,9 @@ final class RecordLog implements Closeable {
   boolean flush() {
     FileChannel channel;
     synchronized (this) {
+      if (log != null && isReplaced()) {
+        unsaved.compareAndSet(null, written);
+      }
       if (!write()) {
         return false;
       }
@@ -118,11 +140,14 @@ final class RecordLog implements Closeable {
       return !released;
     }
     try {
+      if (log != null && isReplaced()) {
+        closeLog();
+      }
       if (log != null) {
         append(log, RecordFormat.encode(newIn(tables)));
       }
-      // Someone may have deleted the file, or the whole directory.
-      if (log == null || log.size() > rewriteAtBytes || !Files.exists(file)) {
+
+      if (log == null || log.size() > rewriteAtBytes) {
         rewrite(tables);
       }
       written = tables;
@@ -135,6 +160,16 @@ final class RecordLog implements Closeable {
     } catch (IOException e) {
       retryLater(tables, e);
       return false;
+    }
+  }
+
+  /** Someone may have deleted the file or the whole directory, or put a copy back. */
+  private synchronized boolean isReplaced() {
+    try {
+      BasicFileAttributes found = Files.readAttributes(file, BasicFileAttributes.class);
+      return !Objects.equals(found.fileKey(), logKey) || found.size() != logBytes;
+    } catch (IOException _) {
+      return true;
     }
   }
 
@@ -152,10 +187,15 @@ final class RecordLog implements Closeable {
     return fresh;
   }
 
-  private void append(FileChannel channel, byte[] bytes) throws IOException {
+  private void writeAll(FileChannel channel, byte[] bytes) throws IOException {
     for (ByteBuffer rest = ByteBuffer.wrap(bytes); rest.hasRemaining(); ) {
       channel.write(rest);
     }
+    logBytes = channel.position();
+  }
+
+  private void append(FileChannel channel, byte[] bytes) throws IOException {
+    writeAll(channel, bytes);
     if (bytes.length > 0 && unsynced.getAndSet(channel) == null) {
       syncer.execute(() -> sync(unsynced.getAndSet(null)));
     }
@@ -170,17 +210,24 @@ final class RecordLog implements Closeable {
     Files.deleteIfExists(draft);
     FileChannel channel = FileChannel.open(draft, CREATE_NEW, WRITE);
     log = channel;
-    append(channel, RecordFormat.encodeFile(tables));
-    channel.force(false);
+    logKey = Files.readAttributes(draft, BasicFileAttributes.class).fileKey();
+    writeAll(channel, RecordFormat.encodeFile(tables));
+    disk.force(channel);
     Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
     DirectorySync.force(directory);
     rewriteAtBytes = 2 * channel.size() + SLACK_BYTES;
   }
 
   private boolean sync(@Nullable FileChannel channel) {
+    synchronized (syncing) {
+      return force(channel);
+    }
+  }
+
+  private boolean force(@Nullable FileChannel channel) {
     try {
       if (channel != null) {
-        channel.force(false);
+        disk.force(channel);
       }
       return true;
     } catch (ClosedChannelException _) {

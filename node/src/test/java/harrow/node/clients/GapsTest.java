@@ -40,10 +40,11 @@ class GapsTest {
     List<String> none = List.of();
     audience.install(
         new Event.View(GROUP, "v", "bo/1", alone, alone, alone, none, "k", null, ""), List.of());
-    audience.brief(new Status.Absence(none, false, none), 0);
+    audience.brief(0);
     Status.Absence heardOf = new Status.Absence(List.of("cy"), false, none);
 
-    audience.brief(heardOf, 60_000_000);
+    audience.correct(new Event.Missing(GROUP, "v", heardOf));
+    audience.brief(60_000_000);
     assertThat(gaps(client)).isEmpty();
 
     if (arrives) {
@@ -52,8 +53,71 @@ class GapsTest {
           new Event.View(GROUP, "w", "bo/1", both, alone, List.of("cy/1"), none, "l", null, ""),
           List.of());
     }
-    audience.brief(arrives ? new Status.Absence(none, true, none) : heardOf, 70_000_000);
+    audience.brief(70_000_000);
     assertThat(gaps(client)).isEqualTo(arrives ? none : List.of("SPLIT [cy]"));
+  }
+
+  @Test
+  void aDeviceThatTheNodeLearnsOfLaterIsNamedToo() {
+    Client client = pair.new Client(pair.bo);
+    Audience audience = new Audience(GROUP);
+    audience.attach(client.session);
+    List<String> alone = List.of("bo/1");
+    List<String> none = List.of();
+    audience.install(
+        new Event.View(GROUP, "v", "bo/1", alone, alone, alone, none, "k", null, "")
+            .withAbsence(new Status.Absence(List.of("cy"), false, none)),
+        List.of());
+    audience.brief(0);
+    audience.correct(
+        new Event.Missing(GROUP, "v", new Status.Absence(List.of("cy", "di"), true, none)));
+    audience.brief(audience.brief(1_000_000));
+
+    assertThat(gaps(client)).containsExactly("SPLIT [cy]", "SPLIT [di]");
+  }
+
+  @Test
+  void whoIsMissingComesWithEachViewAndIsCorrected() {
+    Client bo = both();
+    pair.runFor(1_000_000);
+    bo.leave();
+    Event.View alone = ana.awaitMembers(1);
+    assertThat(alone.absence()).isEqualTo(new Status.Absence(List.of("bo"), true, List.of()));
+
+    bo.ask(new Request.Resign(GROUP, null));
+    pair.runFor(2_000_000);
+    Status.Absence nobody = new Status.Absence(List.of(), true, List.of());
+    assertThat(ana.heard)
+        .endsWith(new Notice.Missing(new Event.Missing(GROUP, alone.view(), nobody)));
+    assertThat(pair.join(pair.ana).awaitMembers(1).absence()).isEqualTo(nobody);
+  }
+
+  @Test
+  void aVisitorCanComeToBelong() {
+    ana.awaitMembers(1);
+    Client bo = pair.new Client(pair.bo).ask(new Request.Join(GROUP, Optional.empty(), true));
+    ana.awaitMembers(2);
+    bo.ask(new Request.Belong(GROUP, "r")).await(Notice.Belongs.class);
+    pair.runFor(1_000_000);
+    bo.leave();
+
+    assertThat(ana.awaitMembers(1).absence().missing()).containsExactly("bo");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aClientThatGivesNoPositionIsWarnedIfOneLikeItWasCutOff(boolean wasCutOff) {
+    ana.awaitMembers(1);
+    Client first = resume(Position.UNSAID);
+    assertThat(gaps(first)).isEmpty();
+    if (!wasCutOff) {
+      first.leave();
+    }
+    pair.ana.disconnect(pair.nowUs, first.session);
+
+    assertThat(gaps(resume(Position.UNSAID)))
+        .isEqualTo(wasCutOff ? List.of("REJOIN []") : List.of());
+    assertThat(gaps(pair.join(pair.ana))).as("of one that says that it is new").isEmpty();
   }
 
   @Test

@@ -9,6 +9,7 @@ import harrow.protocol.api.Event;
 import harrow.protocol.api.Payload;
 import harrow.protocol.api.Priority;
 import harrow.protocol.api.Result;
+import harrow.protocol.api.Status;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.BeforeEach;
@@ -35,7 +36,9 @@ class SwitchboardTest {
     Client late = pair.join(pair.ana);
     bo.send("2");
     assertThat(late.await(Notice.Message.class).message().seq()).isEqualTo(2);
-    assertThat(late.heard.getFirst()).isEqualTo(new Notice.View(first, 2));
+    assertThat(late.heard.getFirst())
+        .isEqualTo(
+            new Notice.View(first.withAbsence(new Status.Absence(List.of(), true, List.of())), 2));
   }
 
   @Test

@@ -3,14 +3,20 @@ package harrow.node.state;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RecordLogTest {
   private final List<String> warnings = new CopyOnWriteArrayList<>();
@@ -84,6 +90,66 @@ class RecordLogTest {
       add(log, "ben");
     }
     assertThat(loaded()).containsExactly("ana", "ben");
+  }
+
+  @Test
+  void aDamagedHeaderCostsNoRecord() throws Exception {
+    try (RecordLog log = open()) {
+      add(log, "ana", "ben");
+    }
+    Files.writeString(file(), Files.readString(file()).replace("register 1", "register 3"));
+
+    assertThat(loaded()).containsExactly("ana", "ben");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFileThatACopyHasReplacedIsWrittenAgain(boolean inPlace) throws Exception {
+    try (RecordLog log = open()) {
+      add(log, "ana");
+      String copy = Files.readString(file());
+      add(log, "ben");
+      if (!inPlace) {
+        Files.delete(file());
+      }
+      Files.writeString(file(), copy);
+      add(log, "cy");
+
+      assertThat(loaded()).containsExactly("ana", "ben", "cy");
+    }
+  }
+
+  /** As Linux does, the disk reports its failure only to the sync that came first. */
+  @Test
+  void aFlushDoesNotVouchForWhatAnotherSyncHasLost() throws Exception {
+    Thread flusher = Thread.currentThread();
+    AtomicBoolean failsNext = new AtomicBoolean();
+    AtomicBoolean flushed = new AtomicBoolean();
+    CompletableFuture<FileChannel> spoilt = new CompletableFuture<>();
+    List<FileChannel> vouchedFor = new CopyOnWriteArrayList<>();
+    RecordLog.Sync disk =
+        channel -> {
+          if (failsNext.getAndSet(false)) {
+            spoilt.complete(channel);
+            while (flusher.getState() != Thread.State.BLOCKED && !flushed.get()) {
+              Thread.onSpinWait();
+            }
+            throw new IOException("Input/output error");
+          } else if (spoilt.isDone()) {
+            channel.force(false);
+            vouchedFor.add(channel);
+          }
+        };
+    try (RecordLog log = new RecordLog(file(), warnings::add, disk)) {
+      add(log, "ana");
+      failsNext.set(true);
+      log.save(Map.of("ops", List.of("ben".getBytes(UTF_8))));
+      FileChannel lost = spoilt.get();
+      var _ = log.flush();
+      flushed.set(true);
+
+      assertThat(vouchedFor).doesNotContain(lost);
+    }
   }
 
   private void add(RecordLog log, String... texts) {

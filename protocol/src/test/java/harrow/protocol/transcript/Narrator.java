@@ -53,7 +53,7 @@ final class Narrator {
   String tell(Event event) {
     return switch (event) {
       case Event.View view -> tellView(view) + ", moved with " + members(view.movedWith());
-      case Event.Missing missing -> "misses " + missing.devices();
+      case Event.Missing missing -> "misses " + missing.absence().missing();
       case Event.Rekeying _ -> "rekeying";
       case Event.Message message ->
           "%s #%d from %s \"%s\""

@@ -1,0 +1,68 @@
+package harrow.node.clients;
+
+import harrow.protocol.api.Event;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The absent devices that one client knows of, because a gap has named them or it saw them go. Any
+ * other that the node comes to miss is owed a gap, however late the node learns of it.
+ */
+final class Warned {
+  /**
+   * Nodes that meet have one view within this time (promise 6). A joiner's registration can run
+   * ahead of that view, and only then is it sure to be away.
+   */
+  private static final long MEETING_US = 10_000_000;
+
+  private static final long NEVER = Long.MAX_VALUE;
+
+  private final Set<String> known = new HashSet<>();
+  private final Map<String, Long> suspectedUs = new HashMap<>();
+
+  /** Until then the node is learning who was away before the client came, and nothing waits. */
+  private long catchesUpUntilUs = NEVER;
+
+  private boolean isNew = true;
+
+  void add(Collection<String> devices) {
+    known.addAll(devices);
+  }
+
+  /** Returns those of whom the client must be told now. */
+  List<String> review(Event.View view, long nowUs) {
+    List<String> missing = view.absence().missing();
+    Set<String> away = new HashSet<>(missing);
+    known.retainAll(away);
+    suspectedUs.keySet().removeIf(device -> !away.contains(device) || known.contains(device));
+    boolean hasCompany = view.members().size() > 1;
+    boolean atOnce = isNew || (hasCompany && nowUs < catchesUpUntilUs);
+    List<String> due = new ArrayList<>();
+    for (String device : missing) {
+      if (!known.contains(device)
+          && (atOnce || nowUs >= suspectedUs.computeIfAbsent(device, _ -> nowUs) + MEETING_US)) {
+        due.add(device);
+        known.add(device);
+        suspectedUs.remove(device);
+      }
+    }
+    isNew = false;
+    if (view.absence().complete()) {
+      catchesUpUntilUs = Math.min(catchesUpUntilUs, nowUs);
+    } else if (hasCompany) {
+      catchesUpUntilUs = Math.min(catchesUpUntilUs, nowUs + MEETING_US);
+    }
+    return due;
+  }
+
+  /** When to review again, though nothing has changed. */
+  long dueUs() {
+    return suspectedUs.isEmpty() ? NEVER : Collections.min(suspectedUs.values()) + MEETING_US;
+  }
+}
