@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The clients that hear one membership, and what a latecomer must be told to catch up. */
@@ -33,6 +34,14 @@ final class Audience {
 
   int size() {
     return sessions.size();
+  }
+
+  boolean allBut(Session one, Predicate<Session> test) {
+    return sessions.stream().allMatch(session -> session.equals(one) || test.test(session));
+  }
+
+  boolean hasCompany() {
+    return view != null && view.members().size() > 1;
   }
 
   boolean holdingUp() {

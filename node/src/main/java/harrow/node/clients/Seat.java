@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * This node's place in one group. The first client to join takes it, and the last to go gives it
@@ -22,6 +23,14 @@ final class Seat {
 
   private record Deferred(Session session, Notice.Left left) {}
 
+  /** The last client, which has asked to leave while the node still has wills to send. */
+  private record Parting(Session session, String reason, long untilUs) {}
+
+  /** A leave is answered within this time (V10). */
+  private static final long LEAVE_US = 5_000_000;
+
+  static final String REQUESTED = "requested";
+
   /** Beyond it, a client that joins and leaves again and again during its own leave is refused. */
   private static final int MAX_DEFERRED = 64;
 
@@ -34,6 +43,7 @@ final class Seat {
   private final Parked parked;
   private Phase phase = Phase.VACANT;
   private boolean standing;
+  private @Nullable Parting parting;
 
   /** Of those that wait, the clients that are only passing. */
   private final Set<Session> passing = new HashSet<>();
@@ -60,7 +70,8 @@ final class Seat {
   }
 
   boolean holds(Session session) {
-    return (phase == Phase.TAKEN && audience.has(session)) || waiting.contains(session);
+    return (phase == Phase.TAKEN && audience.has(session) && !isParting(session))
+        || waiting.contains(session);
   }
 
   /**
@@ -80,6 +91,7 @@ final class Seat {
 
   void join(long nowUs, Session session, boolean isPassing) {
     withdrawPutOut(nowUs);
+    endParting();
     if (phase == Phase.TAKEN) {
       if (!isPassing) {
         belong(nowUs, session);
@@ -131,14 +143,39 @@ final class Seat {
       } else {
         session.tell(left);
       }
+    } else if (isParting(session)) {
+      endParting();
     } else if (holds(session)) {
-      if (standing || audience.size() > 1) {
-        protocol.withdraw(nowUs, group, session.id);
-        audience.detach(session, reason);
-      } else {
-        giveUp(nowUs, reason);
-      }
+      part(nowUs, session, reason);
     }
+  }
+
+  private void part(long nowUs, Session session, String reason) {
+    if (!standing && audience.allBut(session, this::isParting)) {
+      giveUp(nowUs, parting == null ? reason : parting.reason);
+      return;
+    }
+    protocol.withdraw(nowUs, group, session.id);
+    if (!standing
+        && reason.equals(REQUESTED)
+        && audience.hasCompany()
+        && audience.allBut(session, Session::sendsWills)) {
+      parting = new Parting(session, reason, nowUs + LEAVE_US);
+    } else {
+      audience.detach(session, reason);
+    }
+  }
+
+  private boolean isParting(Session session) {
+    return parting != null && parting.session.equals(session);
+  }
+
+  /** The node stays after all, or for too long, so nothing is confirmed. */
+  private void endParting() {
+    if (parting != null && audience.has(parting.session)) {
+      audience.detach(parting.session, parting.reason);
+    }
+    parting = null;
   }
 
   /** The device no longer belongs, so a membership that is more than a visit ends. */
@@ -180,6 +217,7 @@ final class Seat {
       case Event.Left left -> {
         phase = Phase.VACANT;
         throttled = false;
+        parting = null;
         audience.dismiss(left);
         deferred.forEach(each -> each.session.tell(each.left));
         deferred.clear();
@@ -192,6 +230,9 @@ final class Seat {
   /** Brings the membership into line with its clients, and returns when to do so again. */
   long tend(long nowUs) {
     withdrawPutOut(nowUs);
+    if (parting != null && nowUs >= parting.untilUs) {
+      endParting();
+    }
     if (phase == Phase.VACANT && !waiting.isEmpty()) {
       admitWaiting(nowUs);
     }
@@ -201,7 +242,8 @@ final class Seat {
     if (phase == Phase.TAKEN) {
       throttle(nowUs, audience.holdingUp());
     }
-    return Math.min(parked.expire(nowUs), audience.brief(nowUs));
+    long dueUs = Math.min(parked.expire(nowUs), audience.brief(nowUs));
+    return parting == null ? dueUs : Math.min(dueUs, parting.untilUs);
   }
 
   private void withdrawPutOut(long nowUs) {

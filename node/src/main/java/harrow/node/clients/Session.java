@@ -75,6 +75,11 @@ public final class Session {
     return pace.isSated(backlogBytes(), allowanceBytes());
   }
 
+  /** Whether it is the node's own client for that purpose. */
+  boolean sendsWills() {
+    return outlet instanceof Wills;
+  }
+
   boolean isConnected() {
     return connected;
   }

@@ -247,7 +247,7 @@ public final class Switchboard {
       session.tell(new Notice.Rejected(NOT_JOINED + group, group, null));
     } else {
       returns.onLeave(session, group);
-      seat.leave(nowUs, session, "requested");
+      seat.leave(nowUs, session, Seat.REQUESTED);
       tendSoon();
     }
   }

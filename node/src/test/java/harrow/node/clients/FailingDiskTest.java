@@ -121,6 +121,34 @@ class FailingDiskTest {
     assertThat(stored()).containsExactly("offline");
   }
 
+  @Test
+  void aLeaveWithAWillIsConfirmedOnceThatHasGoneOut() {
+    Client far = leaveAsTheLastClient();
+
+    assertThat(owner.await(Notice.Left.class)).isEqualTo(new Notice.Left(GROUP, "requested", true));
+    assertThat(far.all(Notice.Message.class)).hasSize(1);
+  }
+
+  @Test
+  void andIsAnsweredInTimeIfTheDiskHoldsThatUp() {
+    store.fault = Fault.FULL;
+    leaveAsTheLastClient();
+    pair.runFor(5 * SECOND + 2000);
+
+    assertThat(owner.all(Notice.Left.class))
+        .containsExactly(new Notice.Left(GROUP, "requested", false));
+  }
+
+  /** Returns a client of the other member. */
+  private Client leaveAsTheLastClient() {
+    Client far = pair.join(pair.bo);
+    far.awaitMembers(2);
+    owner.awaitMembers(2);
+    witness.leave();
+    owner.leave();
+    return far;
+  }
+
   private void recover() {
     store.fault = Fault.NONE;
     pair.runFor(9 * SECOND);
