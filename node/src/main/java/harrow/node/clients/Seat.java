@@ -5,7 +5,9 @@ import harrow.protocol.api.Protocol;
 import harrow.protocol.api.Send;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +42,7 @@ final class Seat {
   private final Audience audience;
   private final List<Session> waiting = new ArrayList<>();
   private final List<Deferred> deferred = new ArrayList<>();
+  private final Map<Session, Notice> awaitingView = new LinkedHashMap<>();
   private final Parked parked;
   private Phase phase = Phase.VACANT;
   private boolean standing;
@@ -112,8 +115,22 @@ final class Seat {
     }
   }
 
-  /** That client is no longer only passing. */
-  void belong(long nowUs, Session session) {
+  /** Like a join, it is answered once a view has shown the others that the device belongs. */
+  void endVisit(long nowUs, Session session, Notice answer) {
+    if (phase == Phase.TAKEN && belongs && awaitingView.isEmpty()) {
+      session.tell(answer);
+    } else if (awaitingView.put(session, answer) instanceof Notice earlier) {
+      session.tell(earlier);
+    }
+    belong(nowUs, session);
+  }
+
+  private void answerVisitors() {
+    awaitingView.forEach(Session::tell);
+    awaitingView.clear();
+  }
+
+  private void belong(long nowUs, Session session) {
     passing.remove(session);
     if (phase != Phase.TAKEN || !belongs) {
       belongs = true;
@@ -206,6 +223,7 @@ final class Seat {
       case Event.Outcome outcome -> sends.close(outcome);
       case Event.View view -> {
         audience.install(view, waiting);
+        answerVisitors();
         return true;
       }
       case Event.Missing missing -> {
@@ -218,6 +236,7 @@ final class Seat {
         phase = Phase.VACANT;
         throttled = false;
         parting = null;
+        answerVisitors();
         audience.dismiss(left);
         deferred.forEach(each -> each.session.tell(each.left));
         deferred.clear();

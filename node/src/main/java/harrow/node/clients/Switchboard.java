@@ -234,8 +234,7 @@ public final class Switchboard {
   private void belong(long nowUs, Session session, Request.Belong request) {
     String group = request.group();
     if (seats.get(group) instanceof Seat seat && seat.holds(session)) {
-      seat.belong(nowUs, session);
-      session.tell(new Notice.Belongs(group, request.ref()));
+      seat.endVisit(nowUs, session, new Notice.Belongs(group, request.ref()));
     } else {
       session.tell(new Notice.Rejected(NOT_JOINED + group, group, request.ref()));
     }

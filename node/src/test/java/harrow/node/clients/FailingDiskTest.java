@@ -157,6 +157,7 @@ class FailingDiskTest {
   private List<String> stored() {
     Client watcher = pair.join(pair.ana);
     ask(watcher, new StoreRequest.Watch(GROUP));
+    watcher.leave();
     return watcher.all(Notice.FromStore.class).stream()
         .map(Notice.FromStore::notice)
         .filter(StoreNotice.Value.class::isInstance)

@@ -98,8 +98,8 @@ class GapsTest {
     Client bo = pair.new Client(pair.bo).ask(new Request.Join(GROUP, Optional.empty(), true));
     ana.awaitMembers(2);
     bo.ask(new Request.Belong(GROUP, "r")).await(Notice.Belongs.class);
-    pair.runFor(1_000_000);
-    bo.leave();
+    pair.runFor(10_000);
+    cutUntilAlone(ana, bo);
 
     assertThat(ana.awaitMembers(1).absence().missing()).containsExactly("bo");
   }

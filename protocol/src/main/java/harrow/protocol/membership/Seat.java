@@ -335,6 +335,9 @@ final class Seat implements Surroundings {
       overlay.letGo(parent);
     }
     reviewParent();
+    if (views.open() instanceof View open && register.hasOutgrown(open.roster().get(open.me()))) {
+      views.end();
+    }
     overlay.selector.poll(
         views.open() == null ? 0 : views.id(), rekey.isUnderWay(), rekey.isCollecting());
     overlay.flattener.poll(views.open() == null ? 0 : views.id(), rekey.isUnderWay());

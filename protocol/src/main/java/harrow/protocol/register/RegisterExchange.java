@@ -110,6 +110,11 @@ public final class RegisterExchange {
     crossCheck.onView(Roster.EMPTY);
   }
 
+  /** Whether this device is listed so as a visitor, and has since joined. A view must show that. */
+  public boolean hasOutgrown(Member me) {
+    return !me.belongs() && Registration.isJoin(own.serial());
+  }
+
   /** The serial number with which a view should list this device. */
   public int serial() {
     own.review();
