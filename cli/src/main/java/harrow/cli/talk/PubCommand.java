@@ -39,7 +39,8 @@ import picocli.CommandLine.Parameters;
       "Without MESSAGE, sends each line of standard input.",
       "Names those who are missing from the group, and so did not get it.",
       "Looks for the others for up to 10 s first, and exits 0 only if --min-members hold every message.",
-      "With --keep the missing get it later, so it is enough that this node has saved it for somebody."
+      "With --keep the missing get it later, so it is enough that this node has saved it for somebody.",
+      "It then exits 3 if this node has yet to learn who belongs to the group."
     },
     footerHeading = "%nExamples:%n",
     footer = {

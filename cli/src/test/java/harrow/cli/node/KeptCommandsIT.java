@@ -48,8 +48,10 @@ class KeptCommandsIT {
   @Test
   void ordersReachAConvoyAfterPubHasEndedAndItsNodeWasKilled() throws Exception {
     Ended sent = harrow(hq, "one\ntwo\nthree\n", "pub", "ops", "--keep", "24h", "--hold", "5");
-    assertThat(sent.status()).as(sent.output()).isZero();
+    // It is alone, and so cannot know who has joined since its last visit.
+    assertThat(sent.status()).as(sent.output()).isEqualTo(3);
     assertThat(sent.output())
+        .contains("saved 3 messages")
         .contains("line 3: kept: only on this node's disk so far; owed to convoy; id hq.");
     String id = sent.output().substring(sent.output().lastIndexOf(' ')).strip();
     assertThat(harrow(hq, "", "receipts", "ops", id))
