@@ -353,6 +353,30 @@ class CaTest {
     assertThat(run("issue ~/north --groups ops --out ~/keys cho").exit()).isOne();
   }
 
+  @Test
+  void anInitThatWasKilledAfterItsKeyCanBeRunAgain() throws IOException {
+    Path obstacle = Files.createDirectories(home.resolve("new/authority/obstacle"));
+    run("init ~/new");
+    Files.delete(obstacle);
+    Files.delete(obstacle.getParent());
+    // A kill would have left the key, which a failure takes away.
+    Files.copy(home.resolve("ca/authority.key"), home.resolve("new/authority.key"));
+
+    succeed("init ~/new");
+    succeed("issue ~/new --groups a --out ~/keys cleo");
+  }
+
+  @Test
+  void aPassphraseLocksTheKeyThatALinkLeadsTo() throws IOException {
+    Path onStick = Files.move(home.resolve("ca/authority.key"), home.resolve("stick"));
+    Files.createSymbolicLink(home.resolve("ca/authority.key"), onStick);
+    Files.writeString(home.resolve("words"), "rio grande");
+
+    succeed("passphrase ~/ca --new-passphrase-file ~/words");
+
+    assertThat(onStick).content().startsWith("harrow-locked-");
+  }
+
   private void copy(String from, String to) throws IOException, InterruptedException {
     assertThat(new ProcessBuilder("cp", "-aT", from, to).directory(home.toFile()).start().waitFor())
         .isZero();

@@ -30,7 +30,7 @@ public final class CredentialFiles {
 
   private static final String OPEN_KEY = "authority-key";
   private static final String LOCKED_KEY = "locked-authority-key";
-  private static final String LEDGER = "ledger";
+  public static final String LEDGER = "ledger";
   private static final int MAX_LEDGER_BYTES = 64 << 20;
 
   private CredentialFiles() {}
@@ -122,8 +122,14 @@ public final class CredentialFiles {
   /** Replaces the key file of an authority that was loaded from there. */
   public static void relock(Path directory, CertificateAuthority ca, Optional<Passphrase> lock)
       throws CredentialException {
-    TextFiles.writeLine(
-        directory.resolve(AUTHORITY_KEY), keyKind(lock), atRest(ca, lock), TextFiles.OWNER_ONLY);
+    Path file = directory.resolve(AUTHORITY_KEY);
+    try {
+      // Replacing a link would leave the key that it leads to as it was.
+      file = file.toRealPath();
+    } catch (IOException e) {
+      throw new CredentialException("cannot find " + file + ": " + SavedText.reason(e));
+    }
+    TextFiles.writeLine(file, keyKind(lock), atRest(ca, lock), TextFiles.OWNER_ONLY);
   }
 
   private static String keyKind(Optional<Passphrase> lock) {

@@ -13,6 +13,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Base64;
+import java.util.Set;
 
 /**
  * The small text files of enrolment. Most are one line, a kind and base64, so that they survive
@@ -80,6 +81,22 @@ public final class TextFiles {
   /** Replaces a file of ASCII that only its owner may read, whole or not at all, and syncs it. */
   public static void writePrivate(Path file, String text) throws CredentialException {
     write(file, text, OWNER_ONLY);
+  }
+
+  /** Waits until no other process has that file, which it makes if need be. Closing frees it. */
+  public static FileChannel lock(Path file) throws IOException {
+    FileChannel channel =
+        FileChannel.open(
+            file,
+            Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE),
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(OWNER_ONLY)));
+    try {
+      channel.lock();
+      return channel;
+    } catch (IOException e) {
+      channel.close();
+      throw e;
+    }
   }
 
   private static void put(Path file, String text, String mode, boolean replace)

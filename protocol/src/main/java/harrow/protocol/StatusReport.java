@@ -74,6 +74,10 @@ record StatusReport(
     for (Group group : groups.all()) {
       group.members().forEach(each -> latest.merge(each.name(), each.generation(), Math::max));
     }
+    station
+        .credentials
+        .names()
+        .forEach(each -> latest.merge(each.device(), each.generation(), Math::max));
     latest.keySet().retainAll(new HashSet<>(station.revocations.names()));
     latest.entrySet().removeIf(each -> station.revocations.covers(each.getKey(), each.getValue()));
     return latest;

@@ -1,12 +1,10 @@
 package harrow.cli.ca;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import harrow.crypto.BundleFiles;
 import harrow.crypto.CertificateAuthority;
 import harrow.crypto.CredentialException;
 import harrow.crypto.CredentialFiles;
+import harrow.crypto.TextFiles;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.channels.FileChannel;
@@ -15,6 +13,9 @@ import java.nio.file.Path;
 
 /** An authority's directory, locked so that two commands cannot lose each other's entries. */
 final class OpenAuthority implements AutoCloseable {
+  /** It is there while {@code init} runs. */
+  static final String UNFINISHED = ".unfinished";
+
   private final Path directory;
   private final FileChannel lock;
   private final CertificateAuthority ca;
@@ -26,14 +27,26 @@ final class OpenAuthority implements AutoCloseable {
           : new IOException("no authority in " + directory + ": make one with `harrow ca init`");
     }
     this.directory = directory;
-    lock = FileChannel.open(directory.resolve(".lock"), CREATE, WRITE);
+    lock = lock(directory);
     try {
-      lock.lock();
+      if (isUnfinished(directory)) {
+        throw new IOException(directory + " was never finished: run `harrow ca init` again");
+      }
       ca = CredentialFiles.loadCa(directory, passphrase);
     } catch (IOException e) {
       lock.close();
       throw e;
     }
+  }
+
+  /** The ledger is written last. */
+  static boolean isUnfinished(Path directory) {
+    return Files.exists(directory.resolve(UNFINISHED))
+        && Files.notExists(directory.resolve(CredentialFiles.LEDGER));
+  }
+
+  static FileChannel lock(Path directory) throws IOException {
+    return TextFiles.lock(directory.resolve(".lock"));
   }
 
   CertificateAuthority ca() {

@@ -41,7 +41,13 @@ final class RequestCommand implements Callable<Integer> {
     Path file = directory.resolve(CredentialFiles.REQUEST);
     Enrolment.requireVacant(directory);
     CredentialFiles.saveDeviceKey(directory, key);
-    CredentialFiles.saveRequest(file, request);
+    try {
+      CredentialFiles.saveRequest(file, request);
+    } catch (IOException e) {
+      // Nothing has used the key, and it would stop the next try.
+      var _ = directory.resolve(CredentialFiles.DEVICE_KEY).toFile().delete();
+      throw e;
+    }
     PrintWriter say = spec.commandLine().getOut();
     say.println("made a key for " + name + ", with fingerprint " + request.fingerprint());
     say.println("carry " + file + " to the authority, for `harrow ca sign`");

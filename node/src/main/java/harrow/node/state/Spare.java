@@ -47,6 +47,7 @@ final class Spare {
   /** What this node last read from the file, or wrote to it. */
   private byte[] kept = new byte[0];
 
+  private @Nullable List<byte[]> latest;
   private boolean failing;
   private boolean released;
 
@@ -100,6 +101,18 @@ final class Spare {
     }
   }
 
+  /** A file that has gained others is left, or two nodes would replace each other's for ever. */
+  private boolean hasLostAnyOf(List<byte[]> revocations) {
+    try {
+      byte[] bytes = read(file);
+      return !Arrays.equals(bytes, kept)
+          && MemoryFormat.decode(bytes, _ -> {}).revocations().size() < revocations.size()
+          && !holdsMoreThan(revocations);
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
   /** Returns at once. */
   void save(List<byte[]> revocations) {
     if (unsaved.getAndSet(revocations) == null) {
@@ -128,9 +141,15 @@ final class Spare {
   /** Waits for the disk. A run of failures earns one warning. */
   synchronized void flush() {
     List<byte[]> revocations = unsaved.getAndSet(null);
+    if (!released && latest != null && hasLostAnyOf(latest)) {
+      // Someone has deleted the file, or put another in its place.
+      kept = new byte[0];
+      revocations = revocations == null ? latest : revocations;
+    }
     if (revocations == null || released) {
       return;
     }
+    latest = revocations;
     byte[] bytes = MemoryFormat.encode(new Memory(List.of(), revocations));
     if (Arrays.equals(bytes, kept)) {
       return;

@@ -75,6 +75,21 @@ class StateDirectoryTest {
     assertSpareHasBoth(spare);
   }
 
+  @Test
+  void aSpareThatIsDeletedUnderARunningNodeIsMadeAgain(@TempDir Path spare) throws IOException {
+    try (var state = StateDirectory.open(directory, warnings::add).withSpareIn(spare)) {
+      state.load();
+      state.save(MEMORY);
+      state.flush();
+      Files.delete(spare.resolve("revocations"));
+    }
+    Files.delete(directory.resolve("memory"));
+
+    try (var state = StateDirectory.open(directory, warnings::add).withSpareIn(spare)) {
+      assertThat(state.load().revocations()).containsExactlyElementsOf(MEMORY.revocations());
+    }
+  }
+
   /** As when a node becomes a service, whose credentials are read-only. */
   @Test
   void aSpareInItsFormerPlaceCounts(@TempDir Path cache, @TempDir Path credentials)

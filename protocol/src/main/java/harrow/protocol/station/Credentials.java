@@ -97,6 +97,11 @@ public final class Credentials {
     }
   }
 
+  /** Of those that it has been sent, in this run or an earlier one. */
+  public List<CredentialName> names() {
+    return List.copyOf(learned.keySet());
+  }
+
   /** What the disk should keep. */
   public List<byte[]> records() {
     return learned.values().stream().map(each -> each.record).toList();

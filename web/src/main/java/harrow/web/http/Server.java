@@ -99,7 +99,7 @@ public final class Server implements AutoCloseable {
   private void admit(Channel channel, Visit visit) {
     channel
         .pipeline()
-        .addLast(new IdleStateHandler(0, 0, IDLE_S))
+        .addLast(idleness())
         .addLast(new HttpRequestDecoder(), new HttpResponseEncoder(), visit);
     visits.put(channel, visit);
     channel.closeFuture().addListener(_ -> visits.remove(channel));
@@ -113,6 +113,11 @@ public final class Server implements AutoCloseable {
       visits.remove(spare);
       var _ = spare.close();
     }
+  }
+
+  /** A file is one write, which on a slow network outlasts the timeout, so its progress counts. */
+  static IdleStateHandler idleness() {
+    return new IdleStateHandler(true, 0, 0, IDLE_S / 2, SECONDS);
   }
 
   /** Waits until the server has been closed. */

@@ -128,7 +128,8 @@ final class Visit extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (event instanceof IdleStateEvent) {
+    // Netty raises the first whether or not a write is making progress.
+    if (event instanceof IdleStateEvent idle && !idle.isFirst()) {
       var _ = context.close();
     }
   }

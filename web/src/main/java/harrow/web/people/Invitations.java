@@ -14,8 +14,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
@@ -26,7 +24,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 
 /**
  * The people who have been given a token. Each has a file, named by the token's hash, so the disk
@@ -80,18 +77,7 @@ public final class Invitations {
   /** Commands take turns, or each would miss the other's token. */
   private FileChannel lock() throws IOException {
     TextFiles.createDirectories(directory);
-    FileChannel file =
-        FileChannel.open(
-            directory.resolveSibling("people.lock"),
-            Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE),
-            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-    try {
-      file.lock();
-      return file;
-    } catch (IOException e) {
-      file.close();
-      throw e;
-    }
+    return TextFiles.lock(directory.resolveSibling("people.lock"));
   }
 
   public List<Person> everyone() throws IOException {
