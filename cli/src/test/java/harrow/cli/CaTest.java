@@ -377,6 +377,17 @@ class CaTest {
     assertThat(onStick).content().startsWith("harrow-locked-");
   }
 
+  @Test
+  void aDeviceIsIssuedAgainUnderTheKeyThatSealsItsStore() throws IOException {
+    String key = Files.readString(home.resolve("keys/ana/device.key"));
+
+    succeed("request --same-key --out ~/keys ana");
+    run("sign ~/ca --groups boats --out ~/keys ~/keys/ana/request");
+
+    assertThat(identity("keys/ana").credential().grants()).containsExactly("boats");
+    assertThat(home.resolve("keys/ana/device.key")).hasContent(key);
+  }
+
   private void copy(String from, String to) throws IOException, InterruptedException {
     assertThat(new ProcessBuilder("cp", "-aT", from, to).directory(home.toFile()).start().waitFor())
         .isZero();

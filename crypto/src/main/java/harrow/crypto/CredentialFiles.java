@@ -285,7 +285,7 @@ public final class CredentialFiles {
                 loadDeviceKey(keyFile).request(request.name()).encode(), request.encode()));
   }
 
-  private static DeviceKey loadDeviceKey(Path file) throws CredentialException {
+  public static DeviceKey loadDeviceKey(Path file) throws CredentialException {
     return new DeviceKey(new Secret(readKey(file, "device-key")));
   }
 

@@ -4,6 +4,7 @@ import harrow.crypto.CredentialFiles;
 import harrow.crypto.DeviceKey;
 import harrow.crypto.Entropy;
 import harrow.crypto.KeyRequest;
+import harrow.crypto.Names;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -33,24 +34,42 @@ final class RequestCommand implements Callable<Integer> {
   @Option(names = "--out", paramLabel = "DIR", description = "Write DIR/NAME/. Default: here.")
   private Path out = Path.of("");
 
+  @Option(
+      names = "--same-key",
+      description =
+          "Ask for a new credential for the key that is there, which keeps the node's store.")
+  private boolean sameKey;
+
   @Override
   public Integer call() throws IOException {
-    DeviceKey key = DeviceKey.create(Entropy.system());
-    KeyRequest request = key.request(name);
-    Path directory = out.resolve(name);
+    Path directory = out.resolve(Names.checkNode(name));
     Path file = directory.resolve(CredentialFiles.REQUEST);
-    Enrolment.requireVacant(directory);
-    CredentialFiles.saveDeviceKey(directory, key);
+    DeviceKey key =
+        sameKey
+            ? CredentialFiles.loadDeviceKey(directory.resolve(CredentialFiles.DEVICE_KEY))
+            : newKeyIn(directory);
+    KeyRequest request = key.request(name);
     try {
       CredentialFiles.saveRequest(file, request);
     } catch (IOException e) {
       // Nothing has used the key, and it would stop the next try.
-      var _ = directory.resolve(CredentialFiles.DEVICE_KEY).toFile().delete();
+      var _ = !sameKey && directory.resolve(CredentialFiles.DEVICE_KEY).toFile().delete();
       throw e;
     }
     PrintWriter say = spec.commandLine().getOut();
-    say.println("made a key for " + name + ", with fingerprint " + request.fingerprint());
+    say.println(
+        (sameKey ? "kept the key of " : "made a key for ")
+            + name
+            + ", with fingerprint "
+            + request.fingerprint());
     say.println("carry " + file + " to the authority, for `harrow ca sign`");
     return 0;
+  }
+
+  private static DeviceKey newKeyIn(Path directory) throws IOException {
+    DeviceKey key = DeviceKey.create(Entropy.system());
+    Enrolment.requireVacant(directory);
+    CredentialFiles.saveDeviceKey(directory, key);
+    return key;
   }
 }
