@@ -155,7 +155,7 @@ public final class TextFiles {
 
   /** Makes a directory and those above it, so that they outlast a power cut. */
   public static void createDirectories(Path directory) throws IOException {
-    Path parent = directory.getParent();
+    Path parent = directory.toAbsolutePath().getParent();
     if (parent != null && !Files.isDirectory(directory)) {
       createDirectories(parent);
       Files.createDirectories(directory);
