@@ -9,6 +9,7 @@ import harrow.protocol.api.Event;
 import harrow.protocol.api.Neighbour;
 import harrow.protocol.api.Result;
 import harrow.protocol.api.Send;
+import harrow.protocol.store.HungDisk;
 import harrow.protocol.store.LiveRecord;
 import harrow.protocol.store.Replica;
 import harrow.protocol.store.Stamp;
@@ -40,6 +41,7 @@ final class GroupStore {
   private final String group;
   private final Map<Session, Watch> watches = new LinkedHashMap<>();
   private final StoreQueue queue;
+  private final HungDisk hungDisk;
 
   /** The tokens of the puts that are stored, and await the outcomes of their messages. */
   private final Set<Long> live = new HashSet<>();
@@ -58,6 +60,7 @@ final class GroupStore {
     this.group = group;
     wills = new Wills(desk, group);
     queue = new StoreQueue(desk, group);
+    hungDisk = new HungDisk(group, desk.outputs);
     kept = new GroupKept(desk, group);
   }
 
@@ -70,6 +73,7 @@ final class GroupStore {
     }
     kept.followBelonging();
     desk.jobs.tell(group, replica -> replica.onNeighbours(view, neighbours));
+    hungDisk.onNeighbours(neighbours);
   }
 
   void onClocks(long ofMembership) {
@@ -278,7 +282,7 @@ final class GroupStore {
       desk.open(group);
     }
     queue.startAll();
-    long nextUs = queue.expire(nowUs);
+    long nextUs = Math.min(queue.expire(nowUs), hungDisk.advance(nowUs, desk.isDiskOverdue()));
     if (nowUs < clocksDueUs && !queue.isEmpty()) {
       nextUs = Math.min(nextUs, clocksDueUs);
     }

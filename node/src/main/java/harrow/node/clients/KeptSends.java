@@ -41,13 +41,10 @@ final class KeptSends {
   /** Before a view's id, it ties only the live copy to that view, and promises no privacy. */
   private static final String LIVE = "live:";
 
-  /** The view is empty unless a device that belongs was in it, besides this one. */
-  private record Live(MessageId id, String sharedView) {}
-
   private final StoreDesk desk;
   private final String group;
   private final GroupKept kept;
-  private final Map<Long, Live> byToken = new HashMap<>();
+  private final Map<Long, MessageId> byToken = new HashMap<>();
   private final Map<MessageId, Payload> dispatched = new HashMap<>();
   private final Set<Session> uploaders = new HashSet<>();
 
@@ -72,7 +69,7 @@ final class KeptSends {
             : null;
     return new StoreQueue.Write<>() {
       private Store.Ticket ticket = () -> true;
-      private String sharedView = "";
+
       private String author = "";
       private Readers readers = new Readers("", Belonging.UNKNOWN);
 
@@ -117,11 +114,7 @@ final class KeptSends {
         }
         author = GroupKept.nameOf(open.me());
         Belonging belonging = kept.followBelonging();
-        boolean shared =
-            belonging.present().keySet().stream()
-                .anyMatch(
-                    name -> !name.equals(author) && belonging.generations().containsKey(name));
-        sharedView = shared ? open.view() : "";
+
         readers = new Readers(open.view(), belonging);
         ticket =
             desk.jobs.write(
@@ -134,7 +127,7 @@ final class KeptSends {
       public void onStored(LivePost live, Send rest) {
         MessageId id = live.id(author);
         tell(session, request, new KeptNotice.Saved(id, live.post().sentUs()));
-        byToken.put(rest.token(), new Live(id, sharedView));
+        byToken.put(rest.token(), id);
         Payload payload = live.toPayload();
         dispatched.put(id, payload);
         desk.sends.identify(rest, id.text());
@@ -238,19 +231,15 @@ final class KeptSends {
 
   /** A message that is on the disk will leave this node, so it is never said to be refused. */
   Event.Outcome onOutcome(Event.Outcome outcome) {
-    if (byToken.isEmpty() || !(byToken.remove(outcome.token()) instanceof Live live)) {
+    if (byToken.isEmpty() || !(byToken.remove(outcome.token()) instanceof MessageId id)) {
       return outcome;
     }
-    dispatched.remove(live.id);
+    dispatched.remove(id);
     Result result = outcome.result();
     desk.jobs.tell(
         group,
         replica -> {
-          replica
-              .kept()
-              .onOutcome(
-                  live.id,
-                  result instanceof Result.Stable stable && stable.view().equals(live.sharedView));
+          replica.kept().onOutcome(id);
           if (!(result instanceof Result.Stable)) {
             replica.announce();
           }

@@ -69,6 +69,17 @@ final class SqlitePosts implements PostStorage {
   }
 
   @Override
+  public void rewrite(long feed, long seq, long dueUs, byte[] bytes) {
+    database.update(
+        "UPDATE posts INDEXED BY posts_by_feed SET due_us = ?, sealed = ? " + ONE,
+        dueUs + epochUs(),
+        sealer.seal(bytes, group, feed, seq, dueUs + epochUs()),
+        feed,
+        seq,
+        group);
+  }
+
+  @Override
   public void place(long feed, long seq, long arrival) {
     database.update(
         "UPDATE posts INDEXED BY posts_by_feed SET arrival = ?, waits_for = NULL " + ONE,
@@ -133,6 +144,18 @@ final class SqlitePosts implements PostStorage {
   }
 
   @Override
+  public List<Long> timesIn(long feed, long afterUs, long upToUs, int limit) {
+    return database.list(
+        "SELECT time_us FROM posts INDEXED BY posts_by_time WHERE grp = ? AND time_us > ? AND time_us <= ? AND feed = ? ORDER BY time_us LIMIT ?",
+        row -> row.getLong(1),
+        group,
+        afterUs,
+        upToUs,
+        feed,
+        limit);
+  }
+
+  @Override
   public void waiting(String author, Predicate<Row> take) {
     scan(
         "posts_waiting WHERE grp = ? AND waits_for = ? ORDER BY time_us",
@@ -159,7 +182,7 @@ final class SqlitePosts implements PostStorage {
   @Override
   public void dueBy(long nowUs, Predicate<Row> take) {
     scan(
-        "posts_by_due WHERE grp = ? AND due_us <= ? ORDER BY due_us",
+        "posts_by_due WHERE grp = ? AND due_us <= ? AND waits_for IS NULL ORDER BY due_us",
         take,
         group,
         nowUs + epochUs());
@@ -168,7 +191,9 @@ final class SqlitePosts implements PostStorage {
   @Override
   public long nextDueUs() {
     return database
-        .number("SELECT due_us FROM posts WHERE grp = ? ORDER BY due_us LIMIT 1", group)
+        .number(
+            "SELECT due_us FROM posts INDEXED BY posts_by_due WHERE grp = ? AND waits_for IS NULL ORDER BY due_us LIMIT 1",
+            group)
         .map(dueUs -> dueUs - epochUs())
         .orElse(NEVER);
   }

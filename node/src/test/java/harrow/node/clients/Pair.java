@@ -14,11 +14,14 @@ import harrow.protocol.api.Payload;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 
-/** Two whole nodes, a millisecond apart, on a clock that the test turns. */
+/** Two whole nodes or more, a millisecond apart, on a clock that the test turns. */
 final class Pair {
   static final String GROUP = "ops";
 
@@ -26,6 +29,8 @@ final class Pair {
   private final CertificateAuthority ca = CertificateAuthority.create(entropy);
   private final List<Runnable> inFlight = new ArrayList<>();
   final Map<String, Identity> identities = new HashMap<>();
+  private final Map<Address, Switchboard> nodes = new LinkedHashMap<>();
+  final Set<Switchboard> cutOff = new HashSet<>();
   long nowUs;
   boolean anaPaused;
 
@@ -93,6 +98,10 @@ final class Pair {
     return nowUs - (node.equals(ana) ? anaLostUs : 0);
   }
 
+  Switchboard add(String name) {
+    return start(name, nodes.size() + 1, 1);
+  }
+
   Client join(Switchboard node) {
     return new Client(node).join();
   }
@@ -103,10 +112,11 @@ final class Pair {
       List<Runnable> arrivals = List.copyOf(inFlight);
       inFlight.clear();
       arrivals.forEach(Runnable::run);
-      if (!anaPaused) {
-        ana.advance(clockAt(ana));
+      for (Switchboard node : nodes.values()) {
+        if (!anaPaused || !node.equals(ana)) {
+          node.advance(clockAt(node));
+        }
       }
-      bo.advance(nowUs);
     }
   }
 
@@ -127,8 +137,11 @@ final class Pair {
     identities.put(name, identity);
     var settings =
         new Engine.Settings(identity, address(host), "", List.of(address(peer)), List.of());
-    return new Switchboard(
-        events -> new Engine(settings, Memory.EMPTY, entropy, wire(host, events), nowUs));
+    nodes.put(
+        address(host),
+        new Switchboard(
+            events -> new Engine(settings, Memory.EMPTY, entropy, wire(host, events), nowUs)));
+    return nodes.get(address(host));
   }
 
   private Effects wire(int host, Switchboard.Listeners events) {
@@ -137,8 +150,10 @@ final class Pair {
       public void transmit(Address to, byte[] datagram, int length) {
         byte[] copy = Arrays.copyOf(datagram, length);
         inFlight.add(() -> {
-          Switchboard receiver = to.equals(address(1)) ? ana : bo;
-          receiver.protocol().receive(clockAt(receiver), address(host), copy, length);
+          Switchboard receiver = nodes.getOrDefault(to, bo);
+          if (!cutOff.contains(receiver) && !cutOff.contains(nodes.get(address(host)))) {
+            receiver.protocol().receive(clockAt(receiver), address(host), copy, length);
+          }
         });
       }
 

@@ -12,6 +12,7 @@ import harrow.protocol.api.Neighbour;
 import harrow.protocol.api.Payload;
 import harrow.protocol.store.Draft;
 import harrow.protocol.store.GroupStorage;
+import harrow.protocol.store.Kept;
 import harrow.protocol.store.Limits;
 import harrow.protocol.store.LiveRecord;
 import harrow.protocol.store.RecordKind;
@@ -78,6 +79,7 @@ final class Camp implements AutoCloseable {
     long bytesIn;
     boolean full;
     boolean hasOthersClocks;
+    Kept.Summary summary = Kept.Summary.NONE;
     UnaryOperator<byte[]> tamper = UnaryOperator.identity();
     Consumer<byte[]> tap = _ -> {};
     Replicas replicas;
@@ -200,6 +202,11 @@ final class Camp implements AutoCloseable {
 
     @Override
     public void changed(String group) {}
+
+    @Override
+    public void kept(String group, Kept.Summary latest) {
+      summary = latest;
+    }
 
     @Override
     public void hasClocks(String group, long membership) {}

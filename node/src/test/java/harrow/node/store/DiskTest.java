@@ -4,11 +4,13 @@ import static harrow.protocol.station.Agenda.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import harrow.crypto.CertificateAuthority;
 import harrow.node.store.Camp.Node;
 import harrow.protocol.api.Priority;
 import harrow.protocol.store.Limits;
+import harrow.protocol.store.Refusal;
 import harrow.protocol.store.Will;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -180,5 +182,27 @@ class DiskTest {
       statement.execute(sql);
     }
     node.start();
+  }
+
+  @Test
+  void takingOverOthersKeysCountsForTheShareSoALaterMemberHasRoomForAll() {
+    camp.limits = new Limits(4 << 20, 1 << 20);
+    Node ana = camp.node("ana");
+    List<String> owners = List.of("bo", "cy", "di");
+    for (String name : owners) {
+      Node owner = camp.node(name);
+      owner.putMany(name, 17, LARGE);
+      camp.link(ana, owner);
+    }
+    camp.settle();
+    long refused =
+        ana.values().keySet().stream()
+            .filter(key -> catchThrowable(() -> ana.put(key, LARGE)) instanceof Refusal)
+            .count();
+    Node later = camp.node("later");
+    camp.link(ana, later);
+    camp.settle();
+    assertThat(later.values().keySet()).hasSize(51);
+    assertThat(refused).isEqualTo(34);
   }
 }

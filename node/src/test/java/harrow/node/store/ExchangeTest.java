@@ -188,6 +188,11 @@ class ExchangeTest {
     camp.runFor(15 * SECOND);
     assertThat(ana.values()).isEqualTo(Map.of("b", "v"));
     camp.runFor(60 * SECOND);
+    assertThat(ana.page().caughtUp()).as("while it lacks a value that was offered").isFalse();
+
+    mute.tamper = piece -> piece;
+    camp.runFor(160 * SECOND);
+    assertThat(ana.values()).containsKey("a");
     assertThat(ana.page().caughtUp()).isTrue();
   }
 

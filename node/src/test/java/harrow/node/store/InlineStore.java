@@ -28,6 +28,7 @@ public final class InlineStore implements Store, AutoCloseable {
   }
 
   public Fault fault = Fault.NONE;
+  public boolean hangs;
   public final Replicas replicas;
   private final List<Job<?>> jobs = new ArrayList<>();
   private final Queue<Consumer<Replicas.Outputs>> answers = new ArrayDeque<>();
@@ -35,7 +36,9 @@ public final class InlineStore implements Store, AutoCloseable {
 
   public InlineStore(Path directory, Identity identity, LongSupplier nowUs) {
     MachineTime time = new MachineTime(nowUs, nowUs, "boot", 0);
-    storage = new SqliteStorage(directory, identity, Entropy.seeded(1), time, _ -> {});
+    storage =
+        new SqliteStorage(
+            directory, identity, Entropy.seeded(identity.name().hashCode()), time, _ -> {});
     replicas =
         new Replicas(identity, new Faulty(), Limits.DEFAULT, new Deferred(answers::add), _ -> {});
   }
@@ -105,6 +108,9 @@ public final class InlineStore implements Store, AutoCloseable {
 
   @Override
   public void poll(Replicas.Outputs outputs) {
+    if (hangs) {
+      return;
+    }
     List<Job<?>> batch = List.copyOf(jobs);
     jobs.clear();
     Job.runAll(replicas, batch, answers::add);

@@ -101,7 +101,7 @@ abstract class KeptCamp {
                 new Body(new Payload(text.getBytes(UTF_8), true), keepS, key, null),
                 Priority.NORMAL,
                 null);
-    replica.kept().onOutcome(live.id(node.identity.name()), false);
+    replica.kept().onOutcome(live.id(node.identity.name()));
     replica.announce();
     return live;
   }

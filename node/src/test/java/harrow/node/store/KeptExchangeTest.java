@@ -208,10 +208,14 @@ class KeptExchangeTest extends KeptCamp {
     deliver(ana, send(ana, "one"), bo);
     send(ana, "two");
     deliver(ana, send(ana, "three"), bo);
+    ana.kill();
+    meet(List.of(bo, cy), List.of());
     camp.link(bo, cy);
     camp.settle();
     skip(60);
     camp.cut(bo, cy);
+    ana.start();
+    meet(List.of(ana, bo, cy), List.of());
     camp.link(ana, cy);
     camp.settle();
 
@@ -287,7 +291,7 @@ class KeptExchangeTest extends KeptCamp {
     MessageId id =
         ana.with(replica -> replica.kept().writer().send(caption, Priority.NORMAL, manifest))
             .id("ana");
-    ana.tell(replica -> replica.kept().onOutcome(id, false));
+    ana.tell(replica -> replica.kept().onOutcome(id));
     camp.link(bo, ana, cy);
     camp.settle();
 
@@ -315,7 +319,7 @@ class KeptExchangeTest extends KeptCamp {
                         Priority.NORMAL,
                         new PostWriter.Manifest(upload, "map", map.length, new byte[32])))
             .id("ana");
-    ana.tell(replica -> replica.kept().onOutcome(id, false));
+    ana.tell(replica -> replica.kept().onOutcome(id));
     camp.settle();
     camp.link(ana, cy);
     for (long endUs = camp.nowUs + 1300 * MS; camp.nowUs < endUs && cy.bytesIn < map.length / 2; ) {

@@ -69,4 +69,17 @@ class ManyHolesTest extends KeptCamp {
     });
     return burst;
   }
+
+  @Test
+  void receiptsCoverMoreRangesThanOneOfThemHolds() {
+    MessageId first = send(ana, "hurt", HOUR_S, "casualty").id("ana");
+    ana.tell(replica ->
+        IntStream.range(0, 1000)
+            .forEach(
+                i -> send(ana, replica, "x", HOUR_S, i % 2 == 0 ? "position" : "casualty " + i)));
+    camp.link(ana, bo);
+    camp.settle();
+    assertThat(tally(ana, first).stored()).containsExactly("ana", "bo");
+    assertThat(ana.summary.soleHolder()).isFalse();
+  }
 }

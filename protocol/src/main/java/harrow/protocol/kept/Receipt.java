@@ -12,9 +12,15 @@ public record Receipt(String device, Spans stored, byte[] signature) {
 
   private static final String LABEL = "harrow kept receipt";
 
-  public static Receipt sign(Identity device, Digest feed, Spans had) {
-    Spans stored = had.highest(MAX_SPANS);
+  /** If not all that it has had will fit, it signs for the numbers from that one down. */
+  public static Receipt sign(Identity device, Digest feed, Spans had, long seq) {
+    Spans stored = had.downFrom(had.ranges() > MAX_SPANS ? seq : Spans.MAX_SEQ, MAX_SPANS);
     return new Receipt(device.name(), stored, device.sign(LABEL, statement(feed, stored)));
+  }
+
+  /** It says nothing of the numbers below this. */
+  public long lowestCovered() {
+    return stored.ranges() < MAX_SPANS ? 1 : stored.nextPresent(0);
   }
 
   public boolean isSignedBy(Credential credential, Digest feed) {

@@ -11,21 +11,54 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds a kept message back from clients while an earlier one of its author may still come (H6).
+ * Only the word of that author ends the wait or, if it is away, that of all members within reach.
  */
 final class AuthorOrder {
-  /** The time for a message to come that one of a higher priority has overtaken. */
-  private static final long OVERTAKEN_US = 2 * SECOND;
+  /** A message that one of a higher priority has overtaken mostly comes before this is over. */
+  private static final long FIRST_GAP_US = SECOND;
 
-  /** An exchange that has brought nothing for this long is waited for no more. */
-  private static final long STALLED_US = 60 * SECOND;
+  /** The author is asked again at least this often, since what is awaited may expire there. */
+  private static final long LONGEST_GAP_US = 30 * SECOND;
 
-  /** Other work has its turn after so many. */
-  private static final int BATCH = 256;
+  /**
+   * One that has expired while it waited stays for this long, so that clients can be told of it.
+   */
+  private static final long READING_US = 10 * SECOND;
 
-  private record Waiting(Feed feed, long seq, long timeUs, boolean unread) {}
+  private record Waiting(Feed feed, PostStorage.Row row, boolean follows) {}
+
+  /** The wait for one author's earlier messages. */
+  private static final class Wait {
+    /** The view in which the last of the waiting ones came, or the first without their author. */
+    long sinceView;
+
+    boolean wasPresent;
+    @Nullable Listing listing;
+
+    /** Whether an older build has answered, so that there will be no listing. */
+    boolean unlisted;
+
+    /** The first that could not be let through, unless it is this node's own and in flight. */
+    @Nullable Feed feed;
+
+    long seq;
+    long timeUs;
+    long askUs;
+    long gapUs = FIRST_GAP_US;
+  }
+
+  private final String self;
+  private final Reach reach;
+
+  /**
+   * Is given the author before a message goes without its predecessor, so that a gap comes first.
+   */
+  private final Consumer<String> beforeHole;
 
   private final Records records;
   private final PostStorage rows;
@@ -35,15 +68,24 @@ final class AuthorOrder {
   /** The time of each author's latest message that has been let through. */
   private final Map<String, Long> releasedUs = new HashMap<>();
 
-  /** The authors that may have waiting messages, and since when. */
-  private final Map<String, Long> waitingSinceUs = new LinkedHashMap<>();
+  /** The authors that may have waiting messages. */
+  private final Map<String, Wait> waits = new LinkedHashMap<>();
 
   /** Those of them whose first message may have become free to go. */
   private final Set<String> stirred = new HashSet<>();
 
-  private long gainedUs;
+  private long dueUs = NEVER;
 
-  AuthorOrder(Records records, Feeds feeds, Arrivals arrivals) {
+  AuthorOrder(
+      String self,
+      Records records,
+      Reach reach,
+      Feeds feeds,
+      Arrivals arrivals,
+      Consumer<String> beforeHole) {
+    this.beforeHole = beforeHole;
+    this.self = self;
+    this.reach = reach;
     this.records = records;
     this.feeds = feeds;
     this.arrivals = arrivals;
@@ -51,24 +93,26 @@ final class AuthorOrder {
     feeds.all().forEach(feed -> releasedUs.merge(feed.author.name(), feed.releasedUs, Math::max));
     for (long key : rows.feedsWithWaiting()) {
       if (feeds.find(key) instanceof Feed feed) {
-        await(feed.author.name());
+        await(feed.author.name(), 0);
       }
     }
   }
 
-  private void await(String author) {
-    waitingSinceUs.putIfAbsent(author, records.nowUs());
+  private void await(String author, long patienceUs) {
+    long askUs = records.nowUs() + patienceUs;
+    Wait wait = waits.computeIfAbsent(author, _ -> new Wait());
+    wait.askUs = wait.askUs == 0 ? askUs : wait.askUs;
+    wait.sinceView = reach.view();
     stirred.add(author);
   }
 
   /** Gives a new message its arrival, or has it wait. */
   long admit(Feed feed, Post post, boolean late, boolean unread) {
     String author = feed.author.name();
-    gainedUs = late ? records.nowUs() : gainedUs;
-    if (waitingSinceUs.containsKey(author)
+    if (waits.containsKey(author)
         || feed.inFlight.contains(post.seq())
         || !follows(feed, post, 0)) {
-      await(author);
+      await(author, late || post.seq() == 1 ? 0 : FIRST_GAP_US);
       return PostStorage.WAITING;
     }
     return release(feed, post.timeUs(), unread);
@@ -104,7 +148,7 @@ final class AuthorOrder {
     return releasedUs.getOrDefault(author, 0L);
   }
 
-  long release(Feed feed, long timeUs, boolean unread) {
+  private long release(Feed feed, long timeUs, boolean unread) {
     feed.releasedUs = Math.max(feed.releasedUs, timeUs);
     feeds.touch(feed);
     releasedUs.merge(feed.author.name(), timeUs, Math::max);
@@ -112,8 +156,16 @@ final class AuthorOrder {
     return arrivals.next(unread);
   }
 
-  boolean isWaiting() {
-    return !waitingSinceUs.isEmpty();
+  boolean isWaiting(String author) {
+    return waits.containsKey(author);
+  }
+
+  void onListing(String author, @Nullable Listing listing) {
+    if (waits.get(author) instanceof Wait wait) {
+      wait.listing = listing;
+      wait.unlisted = listing == null;
+      stirred.add(author);
+    }
   }
 
   /** A message of that feed is no longer in flight. */
@@ -123,64 +175,125 @@ final class AuthorOrder {
 
   /** Lets through all of that author's messages that wait for nothing any more. */
   void releaseNow(String author) {
-    boolean more = waitingSinceUs.containsKey(author);
-    while (more) {
-      more = releaseSome(author, false, false);
+    boolean more = true;
+    while (more && waits.get(author) instanceof Wait wait) {
+      more = releaseSome(author, wait, false);
     }
   }
 
-  /**
-   * Lets through what may go, and returns when to look again.
-   *
-   * @param settled whether this node has all that the members of its view hold
-   */
-  long advance(boolean settled) {
-    long nowUs = records.nowUs();
+  /** Lets through what may go, and returns when to look again. */
+  long advance() {
     long nextUs = NEVER;
-    for (String author : List.copyOf(waitingSinceUs.keySet())) {
-      long sinceUs = waitingSinceUs.getOrDefault(author, nowUs);
-      long givenUpUs = settled ? sinceUs + OVERTAKEN_US : Math.max(sinceUs, gainedUs) + STALLED_US;
-      if (stirred.remove(author) || settled || nowUs >= givenUpUs) {
-        nextUs = releaseSome(author, settled, nowUs >= givenUpUs) ? nowUs : nextUs;
-      }
-      nextUs =
-          givenUpUs > nowUs && waitingSinceUs.containsKey(author)
-              ? Math.min(nextUs, givenUpUs)
-              : nextUs;
+    for (Map.Entry<String, Wait> each : List.copyOf(waits.entrySet())) {
+      nextUs = Math.min(nextUs, advance(each.getKey(), each.getValue()));
     }
-    stirred.retainAll(waitingSinceUs.keySet());
+    stirred.retainAll(waits.keySet());
     return nextUs;
   }
 
+  private long advance(String author, Wait wait) {
+    long nowUs = records.nowUs();
+    boolean present = !author.equals(self) && reach.isPresent(author);
+    if (present != wait.wasPresent) {
+      wait.wasPresent = present;
+      wait.sinceView = reach.view();
+    }
+    boolean hasAll =
+        reach.hasAllOf(author, wait.sinceView)
+            && (present || author.equals(self) || reach.isSteady());
+    if ((stirred.remove(author)
+            || (wait.feed != null && isNext(wait, releasedUs(author), wait.timeUs, hasAll)))
+        && releaseSome(author, wait, hasAll)) {
+      return nowUs;
+    }
+    if (!present || !(wait.feed instanceof Feed feed)) {
+      return NEVER;
+    }
+    if (nowUs >= wait.askUs) {
+      long latestUs =
+          feeds.of(author).stream()
+              .mapToLong(each -> each.isFile() ? 0 : each.latestUs)
+              .max()
+              .orElse(0);
+      reach.polls.askAuthor(feed, wait.seq, releasedUs(author), latestUs);
+      wait.askUs = nowUs + wait.gapUs;
+      wait.gapUs = Math.min(2 * wait.gapUs, LONGEST_GAP_US);
+    }
+    return wait.askUs;
+  }
+
+  /**
+   * Whether no holder within reach has a message for this node between those two.
+   *
+   * @param hasAll whether this node has all that they have offered
+   */
+  private static boolean isNext(Wait wait, long lastUs, long timeUs, boolean hasAll) {
+    if (!wait.wasPresent || wait.unlisted || timeUs <= lastUs) {
+      return hasAll;
+    }
+    return wait.listing instanceof Listing listing
+        && listing.showsNoneBetween(lastUs, timeUs)
+        && (listing.whole() || hasAll);
+  }
+
   /** Returns whether it has stopped only to give other work its turn. */
-  private boolean releaseSome(String author, boolean settled, boolean givenUp) {
+  private boolean releaseSome(String author, Wait wait, boolean hasAll) {
     List<Waiting> free = new ArrayList<>();
     boolean[] more = {false};
+    int[] bytes = {0};
+    wait.feed = null;
     rows.waiting(
         author,
         row -> {
-          if (feeds.find(row.feed()) instanceof Feed feed) {
-            Post post = HeldPost.of(feed, row).post();
-            boolean follows = follows(feed, post, free.isEmpty() ? 0 : free.getLast().timeUs);
-            // What came before a feed's first message may have been for other recipients.
-            more[0] =
-                free.size() == BATCH
-                    || feed.inFlight.contains(row.seq())
-                    || !(follows || givenUp || (settled && row.seq() == 1));
-            if (!more[0]) {
-              free.add(new Waiting(feed, row.seq(), row.timeUs(), row.unread()));
-            }
+          if (!(feeds.find(row.feed()) instanceof Feed feed)) {
+            return true;
           }
-          return !more[0];
+          long freedUs = free.isEmpty() ? 0 : free.getLast().row.timeUs();
+          more[0] = isBatch(free.size(), bytes[0]) || feed.inFlight.contains(row.seq());
+          boolean follows = follows(feed, HeldPost.of(feed, row).post(), freedUs);
+          if (!more[0]
+              && !follows
+              && !isNext(wait, Math.max(releasedUs(author), freedUs), row.timeUs(), hasAll)) {
+            more[0] = true;
+            wait.feed = feed;
+            wait.seq = row.seq();
+            wait.timeUs = row.timeUs();
+          }
+          bytes[0] += more[0] ? 0 : row.bytes().length;
+          return !more[0] && free.add(new Waiting(feed, row, follows));
         });
-    for (Waiting each : free) {
-      rows.place(each.feed.key(), each.seq, release(each.feed, each.timeUs, each.unread));
-    }
+    free.forEach(this::letThrough);
     if (!more[0]) {
-      waitingSinceUs.remove(author);
-    } else if (!free.isEmpty() && free.size() < BATCH) {
-      waitingSinceUs.put(author, records.nowUs());
+      waits.remove(author);
+    } else if (wait.feed != null && wait.listing != null && wait.timeUs > wait.listing.upToUs()) {
+      wait.listing = null;
+      wait.askUs = records.nowUs() + (free.isEmpty() ? FIRST_GAP_US : 0);
+      wait.gapUs = FIRST_GAP_US;
     }
-    return free.size() == BATCH;
+    return isBatch(free.size(), bytes[0]);
+  }
+
+  private static boolean isBatch(int messages, int bytes) {
+    return messages >= Posts.BATCH_ROWS || bytes >= Posts.BATCH_BYTES;
+  }
+
+  private void letThrough(Waiting message) {
+    if (!message.follows) {
+      beforeHole.accept(message.feed.author.name());
+    }
+    PostStorage.Row row = message.row;
+    rows.place(row.feed(), row.seq(), release(message.feed, row.timeUs(), row.unread()));
+    if (row.dueUs() < records.nowUs() + READING_US / 50) {
+      rows.rewrite(
+          row.feed(), row.seq(), records.nowUs() + READING_US, HeldPost.asOverdue(row.bytes()));
+    }
+    dueUs = Math.min(dueUs, row.dueUs());
+  }
+
+  /** The first expiry among those that it has let through since this was last asked. */
+  long takeDueUs() {
+    long firstUs = dueUs;
+    dueUs = NEVER;
+    return firstUs;
   }
 }

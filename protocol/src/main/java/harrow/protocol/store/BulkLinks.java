@@ -15,6 +15,7 @@ import harrow.protocol.membership.Group;
 import harrow.protocol.roster.Member;
 import harrow.protocol.service.Service;
 import harrow.protocol.station.Station;
+import harrow.protocol.store.Piece.Topic;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -59,6 +60,9 @@ public final class BulkLinks implements Service, Bulk {
 
     /** Whether it came by a detour of its own, and so stays without being in the tree. */
     boolean guest;
+
+    /** Whether either end has asked for it, so that the other must be told when it ends. */
+    boolean wasDetour;
 
     Lane(Neighbour neighbour) {
       this.neighbour = neighbour;
@@ -175,14 +179,37 @@ public final class BulkLinks implements Service, Bulk {
       return;
     }
     Opened open = opened.get(name);
+    if (Piece.isOf(Topic.PARTED, piece)) {
+      if (open != null) {
+        onParted(open, from);
+      }
+      return;
+    }
+    boolean isDetour = Piece.isOf(Topic.DETOUR, piece);
     if ((open == null || !open.lanes.containsKey(from)) && group.isInView(from)) {
       open = opened.computeIfAbsent(name, _ -> new Opened(group));
-      laneTo(open, from).guest = Piece.isDetour(piece);
+      Lane lane = laneTo(open, from);
+      lane.guest = isDetour;
+      // Unless it is in the tree, the sender may be holding on to a detour that has ended.
+      lane.wasDetour = !group.neighbours().contains(from);
       review(open);
     }
     if (open != null && open.lanes.get(from) instanceof Lane lane) {
-      lane.guest |= Piece.isDetour(piece);
+      lane.guest = isDetour || (lane.guest && !Piece.isOf(Topic.OFFER, piece));
+      lane.wasDetour |= isDetour;
       listener.onPiece(name, lane.neighbour.id(), piece);
+    }
+  }
+
+  /** A detour that this end still wants begins afresh, and any other ends. */
+  private void onParted(Opened open, Link from) {
+    if (open.lanes.get(from) instanceof Lane lane && lane.wasDetour) {
+      lane.guest = false;
+      if (open.detours.contains(from.name())) {
+        open.lanes.remove(from);
+      }
+      open.reviewUs = 0;
+      station.agenda.soon();
     }
   }
 
@@ -282,13 +309,12 @@ public final class BulkLinks implements Service, Bulk {
       }
     }
     wanted.removeIf(link -> !open.group.isInView(link));
-    open.lanes
-        .entrySet()
-        .removeIf(each ->
-            each.getValue().guest
-                ? !open.group.isInView(each.getKey())
-                : !wanted.contains(each.getKey()));
-    wanted.forEach(link -> laneTo(open, link));
+    for (Link link : List.copyOf(open.lanes.keySet())) {
+      if (!wanted.contains(link)) {
+        endUnlessGuest(open, link);
+      }
+    }
+    wanted.forEach(link -> laneTo(open, link).wasDetour |= open.detours.contains(link.name()));
     List<Neighbour> neighbours = open.lanes.values().stream().map(lane -> lane.neighbour).toList();
     // An orphan in a view of several has yet to find its place, and must not seem to be alone.
     boolean orphaned = neighbours.isEmpty() && open.group.members().size() > 1;
@@ -309,6 +335,17 @@ public final class BulkLinks implements Service, Bulk {
       String parent = open.group.isRoot() || branches.isEmpty() ? "" : branches.getFirst().name();
       Set<String> names = branches.stream().map(Link::name).collect(Collectors.toSet());
       listener.onNeighbours(open.group.name(), new View(view, members, parent, names), neighbours);
+    }
+  }
+
+  private static void endUnlessGuest(Opened open, Link link) {
+    boolean isMember = open.group.isInView(link);
+    if (open.lanes.get(link) instanceof Lane lane && !(lane.guest && isMember)) {
+      open.lanes.remove(link);
+      if (lane.wasDetour && isMember && !link.isFlooded()) {
+        byte[] piece = Piece.cut(Topic.PARTED, 0, new byte[0]).getFirst();
+        new StoreFrame(open.group.name(), piece).sendTo(link);
+      }
     }
   }
 

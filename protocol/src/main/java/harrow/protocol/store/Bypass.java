@@ -22,8 +22,10 @@ final class Bypass {
    *
    * @param parent empty at the root
    * @param guests those that have turned to this node
+   * @param unsound the neighbours whose disks fail
    */
-  static Set<String> choose(Posts posts, String self, String parent, Set<String> guests) {
+  static Set<String> choose(
+      Posts posts, String self, String parent, Set<String> guests, Set<String> unsound) {
     Entitlement entitlement = posts.feeds.entitlement;
     Map<String, Belonging.Present> present = entitlement.belonging().present();
     Set<String> chosen = new TreeSet<>();
@@ -43,17 +45,24 @@ final class Bypass {
         continue;
       }
       // An author that is only passing is given nothing, but has something to give.
-      boolean isTop = parent.isEmpty() ? !entitlement.admitsAll(list) : !admitted.test(parent);
+      boolean isTop =
+          parent.isEmpty() || unsound.contains(parent)
+              ? !entitlement.admitsAll(list)
+              : !admitted.test(parent);
       if (isTop
           || guests.stream().anyMatch(guest -> entitlement.lists(list, guest, Integer.MAX_VALUE))) {
-        present.entrySet().stream()
-            .filter(each -> each.getValue().site().equals(me.site()))
-            .map(Map.Entry::getKey)
-            .filter(admitted)
-            .findFirst()
-            .filter(first -> !first.equals(self))
-            .or(() -> present.keySet().stream().filter(admitted).findFirst())
-            .ifPresent(chosen::add);
+        List<String> all = present.keySet().stream().filter(admitted).toList();
+        List<String> near =
+            present.entrySet().stream()
+                .filter(each -> each.getValue().site().equals(me.site()))
+                .map(Map.Entry::getKey)
+                .filter(admitted)
+                .toList();
+        List<String> tried = Detours.upToFirstSound(near, unsound);
+        chosen.addAll(tried);
+        if (tried.contains(self) || unsound.containsAll(tried)) {
+          chosen.addAll(Detours.upToFirstSound(all, unsound));
+        }
       }
     }
     chosen.remove(self);

@@ -8,6 +8,7 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
@@ -20,9 +21,11 @@ final class Echo {
 
   /**
    * Some members of a view, by their places in it, who gave their records in that view or later.
+   *
+   * @param hung those who said instead that their disks hang
    */
-  record Sources(long view, BitSet members) {
-    static final Sources NONE = new Sources(0, new BitSet());
+  record Sources(long view, BitSet members, BitSet hung) {
+    static final Sources NONE = new Sources(0, new BitSet(), new BitSet());
 
     /** A plain bitmap always fits an offer's one piece, as runs might not. */
     void write(Writer out) {
@@ -30,7 +33,7 @@ final class Echo {
     }
 
     static Sources read(Reader in) {
-      return new Sources(in.id(), BitSet.valueOf(in.blob()));
+      return new Sources(in.id(), BitSet.valueOf(in.blob()), new BitSet());
     }
   }
 
@@ -66,33 +69,53 @@ final class Echo {
     int oldest =
         parts.stream().mapToInt(part -> rankOf(part.view())).reduce(views.size() - 1, Math::min);
     Bulk.View view = views.get(oldest);
-    Set<String> names = namesIn(parts);
-    BitSet places = new BitSet();
-    IntStream.range(0, view.members().size())
-        .filter(place -> names.contains(view.members().get(place)))
-        .forEach(places::set);
-    return new Sources(view.id(), places);
+    return new Sources(
+        view.id(), placesIn(view, heardIn(parts)), placesIn(view, namesIn(parts, Sources::hung)));
   }
 
-  /** Whether those, which must count, have all of the first view that are still members. */
-  boolean isComplete(List<Sources> parts) {
-    Set<String> awaited = new HashSet<>(views.getFirst().members());
-    awaited.removeAll(namesIn(parts));
+  /** Stands for a neighbour whose disk hangs. */
+  Sources ofHung(String member) {
+    return new Sources(
+        views.getLast().id(), new BitSet(), placesIn(views.getLast(), Set.of(member)));
+  }
+
+  private static BitSet placesIn(Bulk.View view, Set<String> names) {
+    BitSet places = new BitSet();
+    IntStream.range(0, names.isEmpty() ? 0 : view.members().size())
+        .filter(place -> names.contains(view.members().get(place)))
+        .forEach(places::set);
+    return places;
+  }
+
+  /**
+   * Whether those have, as of that view or a later one, all its members that are members still.
+   *
+   * @param since one that is not of this membership stands for its first
+   * @param orHung whether a member that cannot reach its disk is passed over
+   */
+  boolean covers(List<Sources> parts, long since, boolean orHung) {
+    if (views.isEmpty()) {
+      return false;
+    }
+    int first = Math.max(0, rankOf(since));
+    List<Sources> recent = parts.stream().filter(part -> rankOf(part.view()) >= first).toList();
+    Set<String> awaited = new HashSet<>(views.get(first).members());
+    awaited.removeAll(heardIn(recent));
+    awaited.removeAll(orHung ? namesIn(recent, Sources::hung) : Set.of());
     return views.getLast().members().stream().noneMatch(awaited::contains);
   }
 
-  /** Whether those have every member of the latest view, as of that view. */
-  boolean coversLatest(List<Sources> parts) {
-    return !views.isEmpty()
-        && namesIn(parts.stream().filter(part -> part.view() == views.getLast().id()).toList())
-            .containsAll(views.getLast().members());
+  private Set<String> heardIn(List<Sources> parts) {
+    Set<String> names = namesIn(parts, Sources::members);
+    names.add(self);
+    return names;
   }
 
-  private Set<String> namesIn(List<Sources> parts) {
-    Set<String> names = new HashSet<>(Set.of(self));
+  private Set<String> namesIn(List<Sources> parts, Function<Sources, BitSet> places) {
+    Set<String> names = new HashSet<>();
     for (Sources part : parts) {
       List<String> members = views.get(rankOf(part.view())).members();
-      part.members().get(0, members.size()).stream().mapToObj(members::get).forEach(names::add);
+      places.apply(part).get(0, members.size()).stream().mapToObj(members::get).forEach(names::add);
     }
     return names;
   }

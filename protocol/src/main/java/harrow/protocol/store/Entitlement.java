@@ -3,9 +3,8 @@ package harrow.protocol.store;
 import harrow.protocol.api.Belonging;
 import harrow.protocol.kept.Digest;
 import harrow.protocol.kept.Recipients;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.SequencedCollection;
 import java.util.SequencedMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -22,12 +21,16 @@ final class Entitlement {
 
   private final Records records;
   private final SequencedMap<Digest, Recipients> lists = new LinkedHashMap<>();
-  private final Map<Question, Integer> answers = new HashMap<>();
+  private final SequencedMap<Question, Integer> answers = new LinkedHashMap<>();
   private final Supplier<Belonging> belonging;
 
   Entitlement(Records records, Supplier<Belonging> belonging) {
     this.records = records;
     this.belonging = belonging;
+  }
+
+  SequencedCollection<?> cache() {
+    return answers.sequencedKeySet();
   }
 
   Belonging belonging() {
@@ -83,5 +86,11 @@ final class Entitlement {
     return belonging().present().get(member) instanceof Belonging.Present present
         && belonging().generations().containsKey(member)
         && lists(id, member, present.generation());
+  }
+
+  /** Whether a listed device should still get the list's messages. */
+  boolean isOwed(Recipients list, String name) {
+    return !belonging().left().contains(name)
+        && !records.authors.isRevoked(name, list.generationOf(name));
   }
 }

@@ -13,18 +13,24 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps one group's records in step with all of this node's neighbours in it (X6, X7). */
 final class Exchange {
-  /** An echo never ends if a member withholds its part, so after this only direct offers count. */
-  private static final long ECHO_US = 60 * SECOND;
+  /**
+   * An echo waits for all that lies beyond, which in a ring, or behind a member that withholds its
+   * part, is for ever. So in a view that has lasted this long, a node passes on what it has so far.
+   */
+  private static final long ECHO_US = 10 * SECOND;
+
+  /** Such a sum can grow by one member at a time, so it is passed on only this often. */
+  private static final long PARTIAL_GAP_US = 3 * SECOND;
+
+  private record Partial(Echo.Sources sum, long untilUs) {}
 
   private static final Bulk.View NO_VIEW = new Bulk.View(0, List.of());
 
@@ -49,14 +55,9 @@ final class Exchange {
   private Echo.Sources alone = Echo.Sources.NONE;
   private Bulk.View view = NO_VIEW;
 
-  /**
-   * All that this node has made its neighbours, and those of them that are only for kept messages.
-   */
-  private Set<String> detours = Set.of();
-
-  private Set<String> bypasses = Set.of();
-  private Set<String> hubs = Set.of();
-  private long echoEndsUs = NEVER;
+  private final Detours detours;
+  private final Map<Partner, Partial> partials = new HashMap<>();
+  private long partialsUs = NEVER;
   private Gathered gathered = Gathered.NOTHING;
   private @Nullable List<Long> fingerprints;
 
@@ -65,6 +66,7 @@ final class Exchange {
     this.context = context;
     this.records = records;
     echo = new Echo(context.identity().name());
+    detours = new Detours(context, records, partners);
   }
 
   /** How much this membership has had from all the others. It never goes back. */
@@ -73,10 +75,13 @@ final class Exchange {
   }
 
   void onNeighbours(Bulk.View view, List<Neighbour> neighbours) {
+    if (view.id() != this.view.id()) {
+      partialsUs = records.nowUs() + ECHO_US;
+    }
     this.view = view;
     echo.onView(view);
     sums.clear();
-    echoEndsUs = Math.min(echoEndsUs, records.nowUs() + ECHO_US);
+    partials.clear();
     if (partners.removeIf(partner -> !neighbours.contains(partner.neighbour))) {
       // A reply that was cut short may have brought something.
       announce();
@@ -96,8 +101,9 @@ final class Exchange {
     view = NO_VIEW;
     echo.onLeft();
     sums.clear();
-    detours = Set.of();
-    echoEndsUs = NEVER;
+    partials.clear();
+    detours.onLeft();
+    partialsUs = NEVER;
     gathered = Gathered.NOTHING;
   }
 
@@ -123,6 +129,13 @@ final class Exchange {
 
   void fetchAgain() {
     partners.forEach(Partner::fetchAgain);
+  }
+
+  /** The disk has failed, so nothing that was gathered counts until it has been compared again. */
+  void onLoss() {
+    fetchAgain();
+    partners.forEach(Partner::forgetSources);
+    gathered = gathered == Gathered.RECORDS ? Gathered.CLOCKS : gathered;
   }
 
   /** How many replies this node awaits from that device. */
@@ -157,34 +170,48 @@ final class Exchange {
         nextUs = Math.min(nextUs, fetch(partner, Topic.FILE_ASK, each -> each.filePull));
       }
     }
-    takeDetours(failing);
+    detours.review(kept.get(), view, failing);
     if (gathered != Gathered.RECORDS) {
-      gathered = higher(gathered, gatheredHere());
+      gathered = higher(gathered, gatheredHere(false));
     }
     for (Partner partner : partners) {
       nextUs = Math.min(nextUs, offer(partner, failing));
     }
-    boolean echoing = gathered != Gathered.RECORDS && records.nowUs() < echoEndsUs;
-    return Math.min(nextUs, echoing ? echoEndsUs : NEVER);
+    return Math.min(
+        Math.min(nextUs, detours.dueUs()), records.nowUs() < partialsUs ? partialsUs : NEVER);
   }
 
   private long offer(Partner partner, boolean failing) {
     String name = partner.neighbour.name();
-    boolean bypass = bypasses.contains(name);
+    boolean bypass = detours.isBypass(name);
     // A bypass closes a ring, in which the members would wait for each other's echoes for ever.
     boolean endsEcho =
         failing
             || ((bypass || partner.turnsToUs())
                 && !view.branches().contains(name)
-                && !hubs.contains(name));
-    return partner.offer(
-        detours.contains(name) ? Topic.DETOUR : Topic.OFFER,
-        endsEcho ? Gathered.RECORDS : gatheredBeyond(partner),
-        endsEcho ? alone() : sourcesBeyond(partner),
-        failing,
-        failing ? detoursFor(partner) : List.of(),
-        bypass,
-        () -> fingerprints(partner, failing));
+                && !detours.isHub(name));
+    boolean waits = !endsEcho && records.nowUs() < partialsUs;
+    Echo.Sources sum = endsEcho ? alone() : sourcesBeyond(partner, waits);
+    long nextUs = NEVER;
+    if (!endsEcho && !waits) {
+      Partial last = partials.getOrDefault(partner, new Partial(Echo.Sources.NONE, 0));
+      if (!sum.equals(last.sum) && records.nowUs() < last.untilUs) {
+        sum = last.sum;
+        nextUs = last.untilUs;
+      } else if (!sum.equals(last.sum)) {
+        partials.put(partner, new Partial(sum, records.nowUs() + PARTIAL_GAP_US));
+      }
+    }
+    return Math.min(
+        nextUs,
+        partner.offer(
+            detours.includes(name) ? Topic.DETOUR : Topic.OFFER,
+            waits ? gatheredBeyond(partner) : Gathered.RECORDS,
+            sum,
+            failing,
+            failing ? detours.inPlaceOfThisNode(partner) : List.of(),
+            bypass,
+            () -> fingerprints(partner, failing)));
   }
 
   private Echo.Sources alone() {
@@ -243,29 +270,21 @@ final class Exchange {
    * Whether all has been gathered from the present neighbours, and not merely from earlier ones.
    */
   boolean isInStep() {
-    return gatheredHere() == Gathered.RECORDS
-        && partners.stream().allMatch(Partner::hasNoMoreToGive);
+    return gatheredHere(true) == Gathered.RECORDS && hasPulledAll();
+  }
+
+  boolean hasPulledAll() {
+    return isMember() && partners.stream().allMatch(Partner::hasNoMoreToGive);
   }
 
   /**
-   * Whether the echo of the present view names all of those. A neighbour may have yet to find its
-   * own parent.
+   * Whether this node has all but the files that the members within its reach held in that view, or
+   * a later one.
    */
-  boolean hasHeardFrom(Set<String> members) {
-    return Set.copyOf(view.members()).containsAll(members)
-        && echo.coversLatest(partners.stream().map(Partner::sources).toList());
-  }
-
-  /**
-   * Whether this node has all but the files that its neighbours have gathered in the present view.
-   */
-  boolean isSettled() {
-    return partners.stream().allMatch(partner -> partner.hasGivenAllOf(view.id()))
-        && hasAllDetours();
-  }
-
-  private boolean hasAllDetours() {
-    return partners.stream().map(partner -> partner.neighbour.name()).toList().containsAll(detours);
+  boolean hasAllSince(long viewId) {
+    return partners.stream().noneMatch(Partner::mayBringMessages)
+        && detours.areMade()
+        && echo.covers(sourcesOf(partners.stream()), viewId, true);
   }
 
   /** Whether the group's clock has followed those of other members, and of all beyond them. */
@@ -278,22 +297,28 @@ final class Exchange {
     return partners.stream().anyMatch(Partner::hasOffered);
   }
 
+  boolean isMember() {
+    return !view.equals(NO_VIEW);
+  }
+
   boolean hasCompany() {
     return !partners.isEmpty();
   }
 
-  /** What this node has by the echo, or from its neighbours alone once that is overdue. */
-  private Gathered gatheredHere() {
-    if (records.nowUs() < echoEndsUs) {
-      Gathered least = leastOf(partners.stream());
-      return least != Gathered.RECORDS
-              || echo.isComplete(partners.stream().map(Partner::sources).toList())
-          ? least
-          : Gathered.CLOCKS;
-    }
-    return partners.stream().allMatch(Partner::hasNoMoreToGive)
-        ? Gathered.RECORDS
+  /** What this node has by the echo. No wait stands in for a member's word. */
+  private Gathered gatheredHere(boolean orHung) {
+    Gathered least = leastOf(partners.stream());
+    return least != Gathered.RECORDS || echo.covers(sourcesOf(partners.stream()), 0, orHung)
+        ? least
         : Gathered.CLOCKS;
+  }
+
+  private List<Echo.Sources> sourcesOf(Stream<Partner> some) {
+    return some.map(each ->
+            each.isHung() && each.sources().view() != view.id()
+                ? echo.ofHung(each.neighbour.name())
+                : each.sources())
+        .toList();
   }
 
   /** The group's clock is had once for all, but each view may bring members with other records. */
@@ -302,13 +327,18 @@ final class Exchange {
         leastOf(others(receiver)), gathered == Gathered.RECORDS ? Gathered.CLOCKS : gathered);
   }
 
-  private Echo.Sources sourcesBeyond(Partner receiver) {
-    List<Echo.Sources> latest = partners.stream().map(Partner::sources).toList();
+  /** One that no longer {@code waits} leaves out whatever is not of the present view. */
+  private Echo.Sources sourcesBeyond(Partner receiver, boolean waits) {
+    Predicate<Echo.Sources> wanted = part -> waits || part.view() == view.id();
+    List<Echo.Sources> latest =
+        sourcesOf(partners.stream()).stream()
+            .map(part -> wanted.test(part) ? part : Echo.Sources.NONE)
+            .toList();
     if (!latest.equals(terms)) {
       terms = latest;
       sums.clear();
     }
-    List<Echo.Sources> parts = others(receiver).map(Partner::sources).toList();
+    List<Echo.Sources> parts = sourcesOf(others(receiver)).stream().filter(wanted).toList();
     return parts.stream().allMatch(echo::counts)
         ? sums.computeIfAbsent(receiver, _ -> echo.sum(parts))
         : Echo.Sources.NONE;
@@ -319,53 +349,13 @@ final class Exchange {
   }
 
   private Gathered leastOf(Stream<Partner> sources) {
-    boolean knowsAll = echoEndsUs != NEVER && hasAllDetours();
+    boolean knowsAll = isMember() && detours.areMade();
     return knowsAll
         ? sources
             .map(each -> each.gathered(echo))
             .min(Comparator.naturalOrder())
             .orElse(Gathered.RECORDS)
         : Gathered.NOTHING;
-  }
-
-  /**
-   * X7: a failing node names one sound neighbour as the hub of the others, and passes other hubs
-   * on.
-   */
-  private List<String> detoursFor(Partner receiver) {
-    Stream<String> hub =
-        partners.stream()
-            .filter(each -> !each.isFailing())
-            .map(each -> each.neighbour)
-            .sorted(Comparator.comparing(Neighbour::way).thenComparingLong(Neighbour::id))
-            .limit(1)
-            .map(Neighbour::name);
-    return Stream.concat(hub, others(receiver).flatMap(other -> other.detours().stream()))
-        .filter(name -> !name.equals(receiver.neighbour.name()))
-        .distinct()
-        .limit(Offer.MAX_DETOURS)
-        .toList();
-  }
-
-  private void takeDetours(boolean failing) {
-    Set<String> named = new TreeSet<>();
-    if (!failing) {
-      partners.forEach(partner -> named.addAll(partner.detours()));
-      named.remove(context.identity().name());
-    }
-    hubs = Set.copyOf(named);
-    Set<String> guests =
-        partners.stream()
-            .filter(Partner::turnsToUs)
-            .map(partner -> partner.neighbour.name())
-            .collect(Collectors.toSet());
-    bypasses =
-        failing || partners.isEmpty() ? Set.of() : kept.get().bypasses(view.parent(), guests);
-    bypasses.stream().filter(name -> !view.branches().contains(name)).forEach(named::add);
-    if (!named.equals(detours)) {
-      detours = named;
-      context.outputs().detour(records.group, named);
-    }
   }
 
   private Stream<Partner> others(Partner partner) {

@@ -71,6 +71,9 @@ final class Feed {
   /** Whether it was read from a note of the store's format 2. */
   boolean isOfFormat2;
 
+  /** Whether a recipient was seen in this run to have left, or to be revoked. */
+  boolean hasLostRecipients;
+
   Feed(String group, FeedHeader header, Credential author) {
     this.header = header;
     this.author = author;

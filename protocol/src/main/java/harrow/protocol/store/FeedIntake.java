@@ -73,7 +73,7 @@ final class FeedIntake {
             && !posts.records.authors.isRevoked(author)
             && posts.feeds.add(feed, recipients, Posts.SLACK)
         ? Effect.GAIN
-        : refuse();
+        : refuse(feed);
   }
 
   private void moveTo(Query.Follow query, Feed feed) {
@@ -141,15 +141,15 @@ final class FeedIntake {
       // Each must last as long as those that it proves.
       longestUs = Math.max(longestUs, each.leftUs);
       if (!feed.had.contains(each.post.seq())) {
-        effect = posts.merge(feed, each.post, longestUs, true, true) ? Effect.GAIN : refuse();
+        effect = posts.merge(feed, each.post, longestUs, true, true) ? Effect.GAIN : refuse(feed);
       }
     }
     endRun();
     return effect;
   }
 
-  private Effect refuse() {
-    kept.onRefused();
+  private Effect refuse(Feed feed) {
+    kept.reach.onRefused(feed.author.name());
     return Effect.REFUSAL;
   }
 

@@ -96,7 +96,8 @@ final class FeedReply {
                         && !pending.post().isSigned()
                         && row.seq() == pending.post().seq() + 1);
             if (wanted) {
-              flush(row.dueUs() > nowUs ? HeldPost.of(feed, row) : null);
+              HeldPost held = HeldPost.of(feed, row);
+              flush(held.leftUs(nowUs) > 0 ? held : null);
             }
             return wanted;
           });

@@ -227,6 +227,11 @@ final class Feeds {
     return !feed.draft && !feed.isDormant(nowUs) && !records.authors.isRevoked(feed.author);
   }
 
+  boolean mayGive(Feed feed, String neighbour) {
+    return !records.authors.isRevoked(feed.author)
+        && entitlement.admits(feed.header.recipients(), neighbour);
+  }
+
   /** It is the same at both ends if neither has anything for the other. */
   long fingerprint(Range range, String neighbour) {
     long nowUs = records.nowUs();

@@ -10,16 +10,34 @@ import harrow.protocol.wire.Writer;
  *
  * @param receivedUs this node's wall clock when it came
  * @param late whether it came by the exchange, and not in its view
+ * @param overdue whether it expired while it waited for its turn, and stays only to be read
  */
-record HeldPost(Feed feed, Post post, long receivedUs, boolean late, PostStorage.Row row) {
+record HeldPost(
+    Feed feed, Post post, long receivedUs, boolean late, boolean overdue, PostStorage.Row row) {
+  private static final int LATE = 1;
+  private static final int OVERDUE = 2;
+
   static byte[] encode(Feed feed, Post post, long receivedUs, boolean late) {
     Writer out = new Writer(128 + post.body().payload().bytes().length);
     post.write(out, feed.header);
-    return out.id(receivedUs).flag(late).toBytes();
+    return out.id(receivedUs).u8(late ? LATE : 0).toBytes();
+  }
+
+  static byte[] asOverdue(byte[] encoded) {
+    byte[] marked = encoded.clone();
+    marked[marked.length - 1] |= OVERDUE;
+    return marked;
   }
 
   static HeldPost of(Feed feed, PostStorage.Row row) {
     Reader in = new Reader(row.bytes());
-    return new HeldPost(feed, Post.read(in, feed.header, Digest.NONE), in.id(), in.flag(), row);
+    Post post = Post.read(in, feed.header, Digest.NONE);
+    long receivedUs = in.id();
+    int flags = in.u8();
+    return new HeldPost(feed, post, receivedUs, (flags & LATE) != 0, (flags & OVERDUE) != 0, row);
+  }
+
+  long leftUs(long nowUs) {
+    return overdue ? 0 : Math.max(0, row.dueUs() - nowUs);
   }
 }

@@ -1,8 +1,6 @@
 package harrow.protocol.store;
 
-import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.NEVER;
-import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.crypto.Credential;
 import harrow.protocol.api.Belonging;
@@ -10,23 +8,17 @@ import harrow.protocol.kept.Digest;
 import harrow.protocol.kept.LivePost;
 import harrow.protocol.kept.MessageId;
 import harrow.protocol.kept.Post;
+import harrow.protocol.kept.Receipt;
 import harrow.protocol.kept.Recipients;
 import harrow.protocol.wire.MalformedException;
 import java.util.List;
+import java.util.SequencedCollection;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The kept messages of one {@link Replica}. Any call may throw {@link StorageFailure}. */
 public final class Kept {
-  /** By then the neighbours have stored a live message that this node could not. */
-  private static final long REFETCH_US = SECOND;
-
-  /** What there was no room for is asked for again this often. */
-  private static final long RETRY_US = 60 * SECOND;
-
-  /** The store hears of a view's neighbours within this time of the view. */
-  private static final long NEW_VIEW_US = 250 * MS;
 
   /**
    * What the node's own thread needs to know without asking.
@@ -42,6 +34,7 @@ public final class Kept {
   private record Loaded(Posts posts, PostWriter writer, Receipts receipts) {}
 
   final ReceiptPolls polls;
+  final Reach reach;
   final RecentlyLive live = new RecentlyLive();
   private final Replicas.Context context;
   private final Records records;
@@ -51,14 +44,14 @@ public final class Kept {
   private @Nullable Loaded loaded;
   private Set<String> bypasses = Set.of();
   private List<Object> bypassesFor = List.of();
-  private long refetchUs = NEVER;
-  private long unsettledUntilUs;
+
   private boolean changed;
+  private boolean owesReview;
 
   /** Whether the open transaction has taken a live message. */
   private boolean hasUncommitted;
 
-  /** Whether one of this node's own messages has come back live in the open transaction. */
+  /** Whether one of this node's own messages has ceased to be in flight in the open transaction. */
   private boolean ownCameBack;
 
   /** Whether this run has ever had all that a view with other members held. */
@@ -68,17 +61,32 @@ public final class Kept {
     this.context = context;
     this.records = records;
     this.exchange = exchange;
-    polls =
-        new ReceiptPolls(
-            context.identity(),
-            records,
-            exchange,
-            (feed, receipt) -> receipts().onReceipt(feed, receipt));
+    polls = new ReceiptPolls(context.identity(), records, exchange, new PollClient());
+    reach = new Reach(records, exchange, polls, () -> belonging);
+  }
+
+  private final class PollClient implements ReceiptPolls.Client {
+    @Override
+    public void onReceipt(Digest feed, long askedSeq, Receipt receipt) {
+      receipts().onReceipt(feed, askedSeq, receipt);
+    }
+
+    @Override
+    public void onListing(Digest id, @Nullable Listing listing) {
+      if (posts().feeds.find(id) instanceof Feed feed) {
+        posts().order.onListing(feed.author.name(), listing);
+      }
+    }
+
+    @Override
+    public Listing answer(Listing.Question question) {
+      return Listing.of(posts(), context.identity().name(), question, hasCaughtUp);
+    }
   }
 
   private Loaded loaded() {
     if (loaded == null) {
-      Posts posts = new Posts(context, records, () -> belonging);
+      Posts posts = new Posts(context, records, reach, () -> belonging);
       loaded =
           new Loaded(
               posts,
@@ -91,6 +99,14 @@ public final class Kept {
 
   Posts posts() {
     return loaded().posts;
+  }
+
+  /** See {@link Caches}. */
+  Stream<SequencedCollection<?>> caches() {
+    return Stream.of(
+        live.deliveries,
+        polls.cache(),
+        loaded == null ? List.of() : loaded.posts.feeds.entitlement.cache());
   }
 
   public PostWriter writer() {
@@ -107,7 +123,11 @@ public final class Kept {
 
   public void onBelonging(Belonging latest) {
     boolean differs = !latest.generations().equals(belonging.generations());
+    boolean othersLeft = !latest.left().equals(belonging.left());
     belonging = latest;
+    if (othersLeft) {
+      onHoldersLost();
+    }
     bypassesFor = List.of();
     if (differs && loaded != null && !loaded.posts.feeds.all().isEmpty()) {
       changed = true;
@@ -115,17 +135,19 @@ public final class Kept {
     }
   }
 
-  void onRevocation() {
+  /** Some devices have left, or have been revoked. */
+  void onHoldersLost() {
     bypassesFor = List.of();
-    changed |= loaded != null && !loaded.posts.feeds.all().isEmpty();
+    owesReview = true;
   }
 
   void onView() {
     live.reach(RecentlyLive.Place.NONE);
-    unsettledUntilUs = records.nowUs() + NEW_VIEW_US;
+    reach.onView();
   }
 
   void onNeighbours() {
+    reach.onNeighbours();
     if (loaded != null) {
       loaded.receipts.onNeighbours();
     }
@@ -134,6 +156,7 @@ public final class Kept {
   /** Takes a message that was delivered in its view, and whose signature the caller has checked. */
   public void onLive(Credential author, LivePost live, RecentlyLive.Place place) {
     hasUncommitted = true;
+    this.live.reach(place);
     Post post = live.post();
     Feed feed = feedOf(author, live);
     if (feed != null) {
@@ -176,29 +199,19 @@ public final class Kept {
   /** Some live messages were not stored. */
   public void onMissed(RecentlyLive.Place last) {
     live.reach(last);
-    refetchUs = Math.min(refetchUs, records.nowUs() + REFETCH_US);
+    reach.onMissed();
   }
 
-  void onRefused() {
-    refetchUs = Math.min(refetchUs, records.nowUs() + RETRY_US);
-  }
-
-  /**
-   * This node's own live message has had its outcome.
-   *
-   * @param shared whether another device that belongs has delivered it
-   */
-  public void onOutcome(MessageId id, boolean shared) {
+  /** This node's own live message has had its outcome, which shows nothing of others' disks. */
+  public void onOutcome(MessageId id) {
     if (posts().feeds.find(id) instanceof Feed feed) {
       if (feed.inFlight.remove(id.seq())) {
         // Neighbours may have asked for it already, and been refused.
         exchange.partners().forEach(Partner::offerAgain);
+        ownCameBack = true;
         posts().order.stir(feed);
       }
-      if (shared) {
-        feed.unshared.remove(id.seq());
-        posts().feeds.touch(feed);
-      }
+
       receipts().onSent(feed);
     }
   }
@@ -213,11 +226,11 @@ public final class Kept {
   }
 
   /** See {@link Bypass#choose}. */
-  Set<String> bypasses(String parent, Set<String> guests) {
-    List<Object> terms = List.of(parent, guests, posts().feeds.version());
+  Set<String> bypasses(String parent, Set<String> guests, Set<String> unsound) {
+    List<Object> terms = List.of(parent, guests, unsound, posts().feeds.version());
     if (!terms.equals(bypassesFor)) {
       bypassesFor = terms;
-      bypasses = Bypass.choose(posts(), context.identity().name(), parent, guests);
+      bypasses = Bypass.choose(posts(), context.identity().name(), parent, guests, unsound);
     }
     return bypasses;
   }
@@ -226,22 +239,21 @@ public final class Kept {
   long advance() {
     long nowUs = records.nowUs();
     Posts posts = posts();
-    if (posts.takeDamage() || nowUs >= refetchUs) {
-      refetchUs = NEVER;
+    if (owesReview) {
+      owesReview = false;
+      receipts().reviewHolders();
+      changed |= !posts.feeds.all().isEmpty();
+    }
+    if (posts.takeDamage() || reach.takeRefetch()) {
       exchange.fetchAgain();
       return nowUs;
     }
-    long nextUs = Math.min(refetchUs, polls.advance(posts.feeds));
-    boolean settled =
-        nowUs >= unsettledUntilUs && refetchUs > nowUs + REFETCH_US && exchange.isSettled();
-    BooleanSupplier complete = () -> exchange.hasHeardFrom(belonging.present().keySet());
-    hasCaughtUp =
-        hasCaughtUp || (exchange.hasCompany() && exchange.isSettled() && complete.getAsBoolean());
+    long nextUs = Math.min(reach.dueUs(), polls.advance(posts.feeds));
+    hasCaughtUp = hasCaughtUp || (exchange.hasCompany() && reach.hasGathered(reach.view()));
     if (posts.feeds.all().isEmpty()) {
       return nextUs;
     }
-    nextUs = Math.min(nextUs, nowUs < unsettledUntilUs ? unsettledUntilUs : NEVER);
-    return Math.min(nextUs, Math.min(posts.advance(settled, complete), receipts().advance()));
+    return Math.min(nextUs, Math.min(posts.advance(), receipts().advance()));
   }
 
   /** Writes what is only in memory so far. It runs before every commit. */

@@ -3,6 +3,7 @@ package harrow.protocol.store;
 import harrow.protocol.station.Contact;
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -43,18 +44,24 @@ record Offer(
     sources.write(out);
     out.id(clockUs);
     out.list(fingerprints, (each, to) -> to.id(each));
-    return out.flag(failing).list(detours, (each, to) -> to.text(each)).flag(bypass).toBytes();
+    out.flag(failing).list(detours, (each, to) -> to.text(each)).flag(bypass);
+    return (sources.hung().isEmpty() ? out : out.blob(sources.hung().toByteArray())).toBytes();
   }
 
   static Offer read(Reader in) {
-    return new Offer(
-        in.number(),
-        in.oneOf(Gathered.values()),
-        Echo.Sources.read(in),
-        in.id(),
-        in.list(MAX_KINDS, Reader::id),
-        in.flag(),
-        in.list(MAX_DETOURS, Contact::readName),
-        in.flag());
+    Offer offer =
+        new Offer(
+            in.number(),
+            in.oneOf(Gathered.values()),
+            Echo.Sources.read(in),
+            in.id(),
+            in.list(MAX_KINDS, Reader::id),
+            in.flag(),
+            in.list(MAX_DETOURS, Contact::readName),
+            in.flag());
+    if (in.remaining() > 0) {
+      offer.sources.hung().or(BitSet.valueOf(in.blob()));
+    }
+    return offer;
   }
 }

@@ -5,6 +5,7 @@ import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.protocol.api.Neighbour;
+import harrow.protocol.station.Contact;
 import harrow.protocol.store.Offer.Gathered;
 import harrow.protocol.store.Piece.Topic;
 import harrow.protocol.wire.Reader;
@@ -56,6 +57,11 @@ final class Partner {
   private boolean owesComparison;
   private boolean owesFileComparison;
 
+  /** Its neighbours, while it says that its disk hangs. */
+  private List<String> hungAmong = List.of();
+
+  private long hungUntilUs;
+
   /** The offer that the running pull began with. */
   private @Nullable Offer pulling;
 
@@ -80,6 +86,9 @@ final class Partner {
 
   /** How much this node has from that neighbour and all beyond it, as of a view that counts. */
   Gathered gathered(Echo echo) {
+    if (isHung()) {
+      return Gathered.RECORDS;
+    }
     return gathered == Gathered.RECORDS && !echo.counts(sources) ? Gathered.CLOCKS : gathered;
   }
 
@@ -93,7 +102,7 @@ final class Partner {
    * since a busy neighbour makes the next before the last has been fetched.
    */
   boolean hasNoMoreToGive() {
-    return hasBeenPulled || pull.isDone() || pull.hasFailed();
+    return hasBeenPulled || pull.isDone() || pull.hasFailed() || isHung();
   }
 
   boolean hasOffered() {
@@ -101,19 +110,29 @@ final class Partner {
   }
 
   boolean isFailing() {
-    return heard != null && heard.failing();
+    return isHung() || (heard != null && heard.failing());
+  }
+
+  boolean isHung() {
+    return records.nowUs() < hungUntilUs;
   }
 
   boolean turnsToUs() {
     return heard != null && heard.bypass();
   }
 
-  /** Whether all has come that it, and those beyond it, held in that view. */
-  boolean hasGivenAllOf(long view) {
-    return pull.hasFailed() || (pull.isDone() && !owesComparison && sources.view() == view);
+  /** Whether it has offered kept messages that have yet to come, or has yet to offer at all. */
+  boolean mayBringMessages() {
+    return !isHung()
+        && (!hasBeenPulled
+            || pull.lacksPartOf(Feeds.MESSAGES)
+            || (owesComparison && pull.isDone()));
   }
 
   List<String> detours() {
+    if (isHung()) {
+      return hungAmong;
+    }
     return heard == null ? List.of() : heard.detours();
   }
 
@@ -139,8 +158,19 @@ final class Partner {
     }
   }
 
+  /** What it gave may not be on the disk. It counts again once the next pull has ended. */
+  void forgetSources() {
+    sources = Echo.Sources.NONE;
+  }
+
   void onPiece(Piece piece) {
+    hungUntilUs = 0;
     switch (piece.topic()) {
+      case HUNG -> {
+        hungAmong = new Reader(piece.bytes()).list(Offer.MAX_DETOURS, Contact::readName);
+        hungUntilUs = records.nowUs() + HungDisk.LEASE_US;
+      }
+      case PARTED -> {}
       case RECEIPT -> {
         if (isOfPresentSession(new Reader(piece.bytes()).number())
             && piece.serial() == sentSerial) {
@@ -289,7 +319,8 @@ final class Partner {
       repeatUs = nowUs + repeatGapUs;
       repeatGapUs = Math.min(2 * repeatGapUs, LAST_REPEAT_US);
     }
-    return Math.min(repeatUs, mayLackRecords ? nextOfferUs : NEVER);
+    long nextUs = Math.min(repeatUs, isHung() ? hungUntilUs : NEVER);
+    return Math.min(nextUs, mayLackRecords ? nextOfferUs : NEVER);
   }
 
   void send(Topic topic, long serial, byte[] message) {

@@ -25,7 +25,11 @@ record Piece(Topic topic, long serial, int index, boolean last, byte[] bytes) {
     ANSWER,
     /** Files are fetched apart, so that nothing else waits behind them (H8). */
     FILE_ASK,
-    FILE_REPLY;
+    FILE_REPLY,
+    /** The sender's disk hangs, and these are its neighbours (X7). */
+    HUNG,
+    /** The sender does not have the receiver for a neighbour. Only {@link BulkLinks} heeds it. */
+    PARTED;
 
     @SuppressWarnings("EnumOrdinal")
     int code() {
@@ -66,7 +70,7 @@ record Piece(Topic topic, long serial, int index, boolean last, byte[] bytes) {
     return topic == Topic.POLL.code() || topic == Topic.ANSWER.code();
   }
 
-  static boolean isDetour(byte[] bytes) {
-    return bytes.length > 0 && bytes[0] == Topic.DETOUR.code();
+  static boolean isOf(Topic topic, byte[] bytes) {
+    return bytes.length > 0 && bytes[0] == topic.code();
   }
 }

@@ -185,7 +185,7 @@ public final class PostReader {
                 !posts.records.authors.isRevoked(feed.author),
                 allLate || held.late(),
                 held.receivedUs(),
-                Math.max(0, row.dueUs() - posts.records.nowUs()),
+                held.leftUs(posts.records.nowUs()),
                 cursorAt == null ? null : cursorAt.apply(row.arrival())));
         roomBytes -= entries.getLast().weight();
       }

@@ -36,6 +36,9 @@ public interface PostStorage {
 
   void removeFeed(long feed);
 
+  /** Gives a row other bytes and another expiry. */
+  void rewrite(long feed, long seq, long dueUs, byte[] bytes);
+
   /** Gives a waiting message its arrival. */
   void place(long feed, long seq, long arrival);
 
@@ -52,6 +55,9 @@ public interface PostStorage {
   /** All but files' parts, by time and then by feed. */
   void byTime(long afterUs, long afterFeed, Predicate<Row> take);
 
+  /** The first times of a feed's rows that are after the one, and up to the other. */
+  List<Long> timesIn(long feed, long afterUs, long upToUs, int limit);
+
   /** An author's waiting messages, by time. */
   void waiting(String author, Predicate<Row> take);
 
@@ -59,7 +65,7 @@ public interface PostStorage {
 
   @Nullable Row withKey(String author, String key);
 
-  /** The earliest first. */
+  /** The earliest first. One that is waiting is not due. */
   void dueBy(long nowUs, Predicate<Row> take);
 
   long nextDueUs();

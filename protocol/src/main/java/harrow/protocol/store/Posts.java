@@ -7,10 +7,9 @@ import harrow.protocol.api.Belonging;
 import harrow.protocol.kept.FeedHeader;
 import harrow.protocol.kept.Post;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
-import java.util.function.BooleanSupplier;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -19,8 +18,10 @@ final class Posts {
   /** Sides of a split fill their stores separately, and must still come to hold the same. */
   static final int SLACK = 2;
 
-  /** Expiry gives way to other work after this much. */
-  private static final int SWEEP_BYTES = 512 << 10;
+  /** Other work has its turn after this much, and a full disk has room for the log of it. */
+  static final int BATCH_BYTES = 512 << 10;
+
+  static final int BATCH_ROWS = 256;
 
   /** Messages that expire at different times are destroyed together, at most this late. */
   private static final long SWEEP_GAP_US = SECOND;
@@ -33,25 +34,31 @@ final class Posts {
   final Arrivals arrivals;
   final AuthorOrder order;
   private final Replicas.Context context;
+  private final Reach reach;
 
-  /** The feeds in which messages may have expired before they came here. */
-  private final Set<Feed> bereft = new LinkedHashSet<>();
+  /** The feeds in which messages may have expired before they came here, and since which view. */
+  private final Map<Feed, Long> bereft = new LinkedHashMap<>();
 
   private long dueUs;
   private long sweepUs;
   private long forgetUs;
   private boolean hasDamage;
 
-  Posts(Replicas.Context context, Records records, Supplier<Belonging> belonging) {
+  Posts(Replicas.Context context, Records records, Reach reach, Supplier<Belonging> belonging) {
+    this.reach = reach;
     this.context = context;
     this.records = records;
     rows = records.shelf.posts();
     feeds = new Feeds(records, new Entitlement(records, belonging), context.limits());
     arrivals = new Arrivals(records.shelf);
-    order = new AuthorOrder(records, feeds, arrivals);
+    order =
+        new AuthorOrder(
+            context.identity().name(), records, reach, feeds, arrivals, this::raiseGaps);
     dueUs = rows.nextDueUs();
     feeds.all().forEach(feed -> records.clock.follow(feed.latestUs));
-    feeds.all().stream().filter(feed -> feed.expiredSeq > feed.mournedSeq).forEach(bereft::add);
+    feeds.all().stream()
+        .filter(feed -> feed.expiredSeq > feed.mournedSeq)
+        .forEach(feed -> bereft.put(feed, reach.view()));
   }
 
   /** Whether this device is among a feed's recipients. */
@@ -134,7 +141,7 @@ final class Posts {
     if (seq > feed.expiredSeq && feed.header.kind() == FeedHeader.Kind.MESSAGES) {
       feed.expiredSeq = seq;
       feeds.touch(feed);
-      bereft.add(feed);
+      bereft.put(feed, reach.view());
     }
   }
 
@@ -161,23 +168,21 @@ final class Posts {
     return !damaged.isEmpty();
   }
 
-  /**
-   * Does what is due, and returns when more will be.
-   *
-   * @param settled whether the neighbours have no more to give
-   * @param complete whether they have spoken for the whole view
-   */
-  long advance(boolean settled, BooleanSupplier complete) {
+  /** Does what is due, and returns when more will be. */
+  long advance() {
     long nowUs = records.nowUs();
-    long nextUs = order.advance(settled && order.isWaiting() && complete.getAsBoolean());
+    long nextUs = order.advance();
+    dueUs = Math.min(dueUs, order.takeDueUs());
     if (nowUs >= Math.max(dueUs, sweepUs)) {
       expire(nowUs);
       dueUs = rows.nextDueUs();
       sweepUs = dueUs <= nowUs ? nowUs : nowUs + SWEEP_GAP_US;
     }
-    if (settled) {
-      bereft.forEach(this::raiseGap);
-      bereft.clear();
+    for (Feed feed : List.copyOf(bereft.keySet())) {
+      String author = feed.author.name();
+      if (!order.isWaiting(author) && reach.hasAllOf(author, bereft.getOrDefault(feed, 0L))) {
+        raiseGap(feed);
+      }
     }
     if (nowUs >= forgetUs) {
       // It is remembered for as long again as it was offered, so no neighbour teaches it afresh.
@@ -197,22 +202,27 @@ final class Posts {
         nowUs,
         row -> {
           bytes[0] += row.bytes().length;
-          return due.add(row) && bytes[0] < SWEEP_BYTES;
+          return due.add(row) && bytes[0] < BATCH_BYTES && due.size() < BATCH_ROWS;
         });
     for (PostStorage.Row row : due) {
       remove(row);
       if (feeds.find(row.feed()) instanceof Feed feed && !feed.isFile()) {
-        long arrival =
-            row.arrival() == PostStorage.WAITING
-                ? order.release(feed, row.timeUs(), row.unread())
-                : row.arrival();
+        long arrival = row.arrival();
         feed.onLost(arrival, row.unread() && arrival > arrivals.read());
         onExpired(feed, row.seq());
       }
     }
   }
 
+  private void raiseGaps(String author) {
+    bereft.keySet().stream()
+        .filter(feed -> feed.author.name().equals(author))
+        .toList()
+        .forEach(this::raiseGap);
+  }
+
   private void raiseGap(Feed feed) {
+    bereft.remove(feed);
     if (feed.equals(feeds.find(feed.key()))) {
       if (feed.had.firstAbsent(feed.mournedSeq + 1) <= feed.expiredSeq) {
         feed.onLost(arrivals.next(true), true);

@@ -79,6 +79,12 @@ final class Pull {
     return pending.isEmpty() && asked.isEmpty();
   }
 
+  /** Whether any of that range has yet to be fetched. */
+  boolean lacksPartOf(Range range) {
+    return !pending.subMap(range.from(), range.to()).isEmpty()
+        || !asked.subMap(range.from(), range.to()).isEmpty();
+  }
+
   /** Whether the last ask came to nothing. */
   boolean hasFailed() {
     return patienceUs > PATIENCE_US;

@@ -14,15 +14,15 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedCollection;
 import java.util.SequencedMap;
-import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Carries polls for receipts out over the neighbours, and each signed answer back the way that its
- * poll came (H7).
+ * Carries polls out over the neighbours, and each answer back the way that its poll came. They ask
+ * for receipts (H7), or for an author's {@link Listing} (H6).
  */
 final class ReceiptPolls {
   /** A poll can overtake its message, so a member waits this long for that before it answers. */
@@ -36,6 +36,19 @@ final class ReceiptPolls {
 
   private static final int MAX_MEMBERS = 1 << 13;
 
+  /** It stands where a receipt has the length of its device's name. */
+  private static final int LISTING = 0;
+
+  /** Whoever asks this node's own polls, and has what those of others ask for. */
+  interface Client {
+    void onReceipt(Digest feed, long askedSeq, Receipt receipt);
+
+    /** It is null if the author, or a member on the way, is of a build that knows none. */
+    void onListing(Digest feed, @Nullable Listing listing);
+
+    Listing answer(Listing.Question question);
+  }
+
   /** It came from no neighbour if it is this node's own. */
   private static final class Poll {
     final @Nullable Partner from;
@@ -43,6 +56,7 @@ final class ReceiptPolls {
     final long seq;
     final long dueUs;
     int answersLeft;
+    Listing.@Nullable Question question;
 
     Poll(@Nullable Partner from, Digest feed, long seq, long dueUs, int answersLeft) {
       this.from = from;
@@ -56,22 +70,40 @@ final class ReceiptPolls {
   private final Identity me;
   private final Records records;
   private final Exchange exchange;
-  private final BiConsumer<Digest, Receipt> collector;
+  private final Client client;
   private final SequencedMap<Long, Poll> seen = new LinkedHashMap<>();
   private final Map<Long, Poll> unanswered = new LinkedHashMap<>();
   private final Map<Partner, Integer> counts = new HashMap<>();
   private long countedSinceUs;
 
-  ReceiptPolls(
-      Identity me, Records records, Exchange exchange, BiConsumer<Digest, Receipt> collector) {
+  ReceiptPolls(Identity me, Records records, Exchange exchange, Client client) {
     this.me = me;
     this.records = records;
     this.exchange = exchange;
-    this.collector = collector;
+    this.client = client;
+  }
+
+  SequencedCollection<?> cache() {
+    return seen.sequencedKeySet();
   }
 
   /** Asks those members of the view what they have of the feed, and returns how many they are. */
   int ask(Digest feed, long seq, Predicate<String> whom) {
+    return ask(feed, seq, whom, null);
+  }
+
+  /** Asks the author of that message what it has for this node between those times. */
+  void askAuthor(Feed feed, long seq, long afterUs, long upToUs) {
+    var _ =
+        ask(
+            feed.id,
+            seq,
+            feed.author.name()::equals,
+            new Listing.Question(me.name(), afterUs, upToUs));
+  }
+
+  private int ask(
+      Digest feed, long seq, Predicate<String> whom, Listing.@Nullable Question question) {
     List<String> members = exchange.view().members();
     BitSet places = new BitSet();
     IntStream.range(0, members.size())
@@ -79,7 +111,9 @@ final class ReceiptPolls {
         .forEach(places::set);
     int asked = places.cardinality();
     if (asked > 0) {
-      spread(records.shelf.posts().random(), new Poll(null, feed, seq, 0, asked), places);
+      Poll poll = new Poll(null, feed, seq, 0, asked);
+      poll.question = question;
+      spread(records.shelf.posts().random(), poll, places);
     }
     return asked;
   }
@@ -98,9 +132,23 @@ final class ReceiptPolls {
             .toList();
     Writer out = new Writer(64).id(id).id(exchange.view().id());
     poll.feed.write(out);
-    byte[] message = out.number(poll.seq).blob(places.toByteArray()).toBytes();
+    out.number(poll.seq).blob(places.toByteArray());
+    if (poll.question != null) {
+      poll.question.write(out);
+      onward = towards(places, onward);
+    }
     (asked.size() == places.cardinality() ? asked : onward)
-        .forEach(partner -> partner.send(Piece.Topic.POLL, 0, message));
+        .forEach(partner -> partner.send(Piece.Topic.POLL, 0, out.toBytes()));
+  }
+
+  /** Those whose echoes came from one of these members, or else all. */
+  private List<Partner> towards(BitSet places, List<Partner> all) {
+    List<Partner> known =
+        all.stream()
+            .filter(each -> !each.isHung() && each.sources().view() == exchange.view().id())
+            .filter(each -> each.sources().members().intersects(places))
+            .toList();
+    return known.isEmpty() ? all : known;
   }
 
   private static boolean isAsked(String name, List<String> members, BitSet places) {
@@ -125,10 +173,17 @@ final class ReceiptPolls {
       return;
     }
     Poll poll = new Poll(from, feed, seq, nowUs + PATIENCE_US, places.cardinality());
+    poll.question = in.remaining() > 0 ? Listing.Question.read(in) : null;
     List<String> members = exchange.view().members();
     if (isAsked(me.name(), members, places)) {
       places.clear(members.indexOf(me.name()));
-      unanswered.put(id, poll);
+      if (poll.question != null) {
+        Writer out = new Writer(128).id(id).u8(LISTING);
+        client.answer(poll.question).write(out);
+        from.send(Piece.Topic.ANSWER, 0, out.toBytes());
+      } else {
+        unanswered.put(id, poll);
+      }
     }
     spread(id, poll, places);
   }
@@ -137,8 +192,10 @@ final class ReceiptPolls {
     Reader in = new Reader(answer);
     if (seen.get(in.id()) instanceof Poll poll && poll.answersLeft > 0) {
       poll.answersLeft--;
-      if (poll.from == null) {
-        collector.accept(poll.feed, Receipt.read(in));
+      if (poll.from == null && poll.question != null) {
+        client.onListing(poll.feed, in.skips(LISTING) ? Listing.read(in) : null);
+      } else if (poll.from == null) {
+        client.onReceipt(poll.feed, poll.seq, Receipt.read(in));
       } else {
         poll.from.send(Piece.Topic.ANSWER, 0, answer);
       }
@@ -155,7 +212,7 @@ final class ReceiptPolls {
           boolean due = had.contains(poll.seq) || records.nowUs() >= poll.dueUs;
           if (due && !had.isEmpty() && poll.from != null) {
             Writer out = new Writer(128).id(each.getKey());
-            Receipt.sign(me, poll.feed, had).write(out);
+            Receipt.sign(me, poll.feed, had, poll.seq).write(out);
             poll.from.send(Piece.Topic.ANSWER, 0, out.toBytes());
           }
           return due;

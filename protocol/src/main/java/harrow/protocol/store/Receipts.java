@@ -5,7 +5,6 @@ import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.crypto.Credential;
-import harrow.protocol.api.Belonging;
 import harrow.protocol.kept.Attachment;
 import harrow.protocol.kept.Digest;
 import harrow.protocol.kept.MessageId;
@@ -36,7 +35,7 @@ public final class Receipts {
   /** If every member polls every other unasked, this for each pair costs a group 1 kB a second. */
   private static final long UNASKED_GAP_FOR_PAIR_US = 100 * MS;
 
-  /** By then a live message has nearly always had its outcome, which makes a poll needless. */
+  /** An author asks its neighbours this often whether they have written its new messages. */
   private static final long HANDOVER_US = 3 * SECOND;
 
   /**
@@ -90,14 +89,13 @@ public final class Receipts {
     Recipients list =
         Objects.requireNonNullElse(
             posts.feeds.entitlement.find(feed.header.recipients()), new Recipients(Map.of()));
-    Belonging belonging = posts.feeds.entitlement.belonging();
+
     for (String device : list.names()) {
       long partsHeld = parts == null ? 0 : storedBy(parts, device).size();
       if (storedBy(feed, device).contains(id.seq())
           && (file == null || partsHeld >= file.parts())) {
         tally.stored.add(device);
-      } else if (!belonging.left().contains(device)
-          && !posts.records.authors.isRevoked(device, list.generationOf(device))) {
+      } else if (posts.feeds.entitlement.isOwed(list, device)) {
         tally.waiting.add(device);
         if (file != null && partsHeld > 0) {
           tally.fileBytes.put(device, file.bytesIn(partsHeld));
@@ -132,20 +130,28 @@ public final class Receipts {
         : new Spans();
   }
 
-  /** Works out afresh which of this node's messages no device that still stands has signed for. */
+  /** Works out afresh which of this node's messages no device that still belongs has signed for. */
   void reviewHolders() {
-    for (Feed feed : posts.feeds.of(self)) {
-      if (feed.isOfFormat2
-          && Feed.mayBeInvented(feed.had)
-          && posts.feeds.entitlement.find(feed.header.recipients()) instanceof Recipients list
-          && list.names().size() > 1) {
-        feed.unshared.addAll(posts.rows.numbersIn(feed.key()));
-        signed.of(feed).keySet().forEach(device -> feed.unshared.removeAll(storedBy(feed, device)));
+    posts.feeds.of(self).forEach(this::reviewHolders);
+  }
+
+  private void reviewHolders(Feed feed) {
+    if (feed.count > 0
+        && posts.feeds.entitlement.find(feed.header.recipients()) instanceof Recipients list) {
+      List<String> others =
+          list.names().stream()
+              .filter(name -> !name.equals(self) && posts.feeds.entitlement.isOwed(list, name))
+              .toList();
+      if (feed.isOfFormat2 || feed.hasLostRecipients || others.size() < list.names().size() - 1) {
+        feed.hasLostRecipients = true;
+        feed.unshared.remove(1, Spans.MAX_SEQ);
+        feed.unshared.addAll(others.isEmpty() ? new Spans() : posts.rows.numbersIn(feed.key()));
+        others.forEach(name -> feed.unshared.removeAll(storedBy(feed, name)));
       }
     }
   }
 
-  void onReceipt(Digest id, Receipt receipt) {
+  void onReceipt(Digest id, long askedSeq, Receipt receipt) {
     Entitlement entitlement = posts.feeds.entitlement;
     if (posts.feeds.find(id) instanceof Feed feed
         && !receipt.device().equals(self)
@@ -155,9 +161,25 @@ public final class Receipts {
       if (signed.add(feed, device.name(), device.generation(), receipt.stored())) {
         feed.unshared.removeAll(receipt.stored());
         posts.feeds.touch(feed);
-        if (feed.isFile() && schedules.get(feed) instanceof Schedule schedule) {
-          schedule.gapUs = FIRST_GAP_US;
+        if (schedules.get(feed) instanceof Schedule schedule) {
+          schedule.gapUs = Math.min(schedule.gapUs, feed.isFile() ? FIRST_GAP_US : HANDOVER_US);
         }
+      }
+      if (receipt.lowestCovered() <= askedSeq) {
+        askBelow(feed, receipt);
+      }
+    }
+  }
+
+  /** A receipt has room for only so many ranges, so the lower ones take further polls. */
+  private void askBelow(Feed feed, Receipt receipt) {
+    if (receipt.lowestCovered() > 1 && schedules.get(feed) instanceof Schedule schedule) {
+      Spans lacking = feed.unshared.copy();
+      lacking.addAll(schedule.wanted);
+      lacking.removeAll(storedBy(feed, receipt.device()));
+      lacking.remove(receipt.lowestCovered(), Spans.MAX_SEQ);
+      if (!lacking.isEmpty()) {
+        var _ = polls.ask(feed.id, lacking.last(), receipt.device()::equals);
       }
     }
   }

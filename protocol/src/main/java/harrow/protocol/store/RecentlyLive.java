@@ -3,8 +3,8 @@ package harrow.protocol.store;
 import harrow.protocol.api.Event;
 import harrow.protocol.kept.Digest;
 import harrow.protocol.kept.Spans;
-import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.LinkedList;
 import java.util.Map;
 
 /**
@@ -24,9 +24,11 @@ public final class RecentlyLive {
     }
   }
 
-  private record Delivery(long place, Digest feed, long seq) {}
+  record Delivery(long place, Digest feed, long seq) {}
 
-  private final ArrayDeque<Delivery> deliveries = new ArrayDeque<>();
+  @SuppressWarnings("JdkObsolete") // An ArrayDeque never gives its room back.
+  final LinkedList<Delivery> deliveries = new LinkedList<>();
+
   private Place last = Place.NONE;
 
   /** That of the last kept message in this view. */

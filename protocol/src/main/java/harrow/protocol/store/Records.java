@@ -175,20 +175,24 @@ final class Records {
     int freed = replaced == null ? 0 : replaced.record().encode().length;
     Draft draft = held.record().draft();
     boolean clears = draft.clear() && draft.payload().bytes().length <= SMALL_CLEARING_BYTES;
-    if (replaced != null && (bytes <= freed || clears || held.record().erased())) {
+    boolean shrinks = replaced != null && (clears || held.record().erased());
+    boolean needsNoRoom = shrinks || bytes <= freed;
+    boolean replacesOwn = replaced != null && replaced.author().equals(held.author());
+    if (needsNoRoom && (replacesOwn || slack == SLACK)) {
       return null;
     }
     Limits limits = context.limits();
-    if (shelf.bytes() + bytes - freed > slack * limits.groupBytes()) {
+    if (!needsNoRoom && shelf.bytes() + bytes - freed > slack * limits.groupBytes()) {
       return "the store of "
           + group
           + " is full at "
           + (limits.groupBytes() >> 20)
           + " MiB; clear some values";
     }
-    int ownFreed = replaced != null && replaced.author().equals(held.author()) ? freed : 0;
+    // A later member never sees what was replaced, so taking over a key counts for the share.
+    int ownFreed = replacesOwn ? freed : 0;
     long used = shelf.bytes(held.author(), held.record().content().kind());
-    return used + bytes - ownFreed > slack * limits.authorBytes()
+    return used + bytes - ownFreed > (shrinks ? SLACK : slack) * limits.authorBytes()
         ? held.author().name()
             + " has used its "
             + (limits.authorBytes() >> 20)

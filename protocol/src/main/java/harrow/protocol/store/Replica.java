@@ -201,7 +201,7 @@ public final class Replica {
   }
 
   void onRevocation() {
-    kept.onRevocation();
+    kept.onHoldersLost();
     mayHoldRevoked = true;
   }
 
@@ -228,7 +228,7 @@ public final class Replica {
       sweepUs = expiryUs <= nowUs ? nowUs : nowUs + SWEEP_GAP_US;
     }
     long nextUs = Math.min(exchange.advance(failure != null, true), kept.advance());
-    if (failure != null && exchange.isInStep()) {
+    if (failure != null && exchange.hasPulledAll()) {
       recovered = true;
       nextUs = nowUs;
     }
@@ -327,7 +327,7 @@ public final class Replica {
     recovered = false;
     records.settle(false);
     mayHoldRevoked = true;
-    exchange.fetchAgain();
+    exchange.onLoss();
     if (records.nowUs() >= restUntilUs) {
       restUs = Math.clamp(2 * restUs, FIRST_REST_US, LONGEST_REST_US);
       restUntilUs = records.nowUs() + restUs;

@@ -100,6 +100,7 @@ public final class Replicas {
   private final Map<String, Long> dueUs = new LinkedHashMap<>();
   private final Set<Replica> touched = new LinkedHashSet<>();
   private final List<Runnable> unsaid = new ArrayList<>();
+  private final Caches caches = new Caches();
   private long lastSerial;
   private long replacements;
   private boolean inDoubt;
@@ -146,6 +147,7 @@ public final class Replicas {
   public Replica of(String group) {
     Replica replica = byGroup.computeIfAbsent(group, _ -> new Replica(context.in(group), group));
     touched.add(replica);
+    caches.onJob(byGroup.values());
     dueUs.put(group, Long.MIN_VALUE);
     return replica;
   }

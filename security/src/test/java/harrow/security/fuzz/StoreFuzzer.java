@@ -91,7 +91,7 @@ public final class StoreFuzzer {
         var file = i == 0 ? new PostWriter.Manifest(upload, "map", 100, new byte[32]) : null;
         tell(replica -> {
           LivePost live = replica.kept().writer().send(body, Priority.NORMAL, file);
-          replica.kept().onOutcome(live.id(identity.name()), false);
+          replica.kept().onOutcome(live.id(identity.name()));
           KEPT.put(live.id(identity.name()), live.post().linkForNext(Digest.NONE));
         });
       }

@@ -1,0 +1,180 @@
+package harrow.node.clients;
+
+import static harrow.node.clients.Pair.GROUP;
+import static harrow.protocol.station.Agenda.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.crypto.Entropy;
+import harrow.node.clients.Pair.Client;
+import harrow.node.store.InlineStore;
+import harrow.node.store.InlineStore.Fault;
+import harrow.protocol.api.Payload;
+import harrow.protocol.store.PostReader;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The exchange among whole nodes, over the trees and detours that their engines make. */
+class StoreFleetTest {
+  private static final int DAY_S = 24 * 3600;
+
+  private final Pair net = new Pair();
+  private final Map<Switchboard, InlineStore> disks = new HashMap<>();
+
+  /** In the order of the tree, so the first that is a member is its root. */
+  private List<Switchboard> nodes;
+
+  @BeforeEach
+  void start(@TempDir Path directory) {
+    Map<String, Switchboard> byName = new HashMap<>(Map.of("ana", net.ana, "bo", net.bo));
+    List.of("cy", "di", "eve").forEach(name -> byName.put(name, net.add(name)));
+    byName.forEach((name, node) -> {
+      var identity = net.identities.get(name);
+      disks.put(node, new InlineStore(directory.resolve(name), identity, () -> net.nowUs));
+      node.useStore(disks.get(node), identity.authority(), Entropy.seeded(1));
+    });
+    List<Client> all =
+        byName.values().stream()
+            .map(node -> net.new Client(node).ask(new Request.Join(GROUP + "-ranks")))
+            .toList();
+    nodes =
+        all.getFirst().awaitMembers(5).members().stream()
+            .map(GroupKept::nameOf)
+            .map(byName::get)
+            .toList();
+  }
+
+  @AfterEach
+  void closeDisks() {
+    disks.values().forEach(InlineStore::close);
+  }
+
+  @Test
+  void soundMembersExchangeAroundARootWhoseDiskHangs() {
+    List<Client> clients = join(0, 1, 2, 3);
+    goAway(2, clients.get(1), 3);
+    disk(0).hangs = true;
+    disk(1).hangs = true;
+    keep(clients.get(3), "order", DAY_S);
+    comeBack(clients.get(2), 4);
+    pass(30);
+    assertThat(followed(2)).containsExactly("order");
+
+    Client newcomer = join(4).getFirst().ask(new Request.ForStore(new StoreRequest.Watch(GROUP)));
+    keep(clients.get(3), "next", DAY_S);
+    pass(70);
+    assertThat(followed(4)).containsExactly("next");
+    assertThat(isCaughtUp(newcomer)).as("without what the hung disks hold").isFalse();
+    disk(0).hangs = false;
+    disk(1).hangs = false;
+    pass(10);
+    assertThat(isCaughtUp(newcomer)).isTrue();
+  }
+
+  @Test
+  void andAroundAFullRootAndANewcomer() {
+    List<Client> clients = join(0, 2, 3);
+    goAway(3, clients.getFirst(), 2);
+    goAway(2, clients.getFirst(), 1);
+    keep(clients.get(1), "order", DAY_S);
+    keep(join(1).getFirst(), "hello", DAY_S);
+    disk(0).fault = Fault.FULL;
+    comeBack(clients.get(1), 3);
+    comeBack(clients.get(2), 4);
+    pass(10);
+    assertThat(followed(3)).containsExactlyInAnyOrder("order", "hello");
+  }
+
+  @Test
+  void aDetourThatHasEndedHoldsUpNobody() {
+    List<Client> clients = join(1, 2, 3, 4);
+    Client author = clients.getLast();
+    keep(author, "first", DAY_S);
+    join(0);
+    clients.getFirst().leave();
+    author.awaitMembers(4);
+    net.cutOff.add(nodes.get(1));
+    keep(author, "brief", 1);
+    keep(author, "lasting", DAY_S);
+    pass(3);
+    net.cutOff.clear();
+    Client back = net.join(nodes.get(1)).ask(new Request.ForStore(new StoreRequest.Watch(GROUP)));
+    back.awaitMembers(5);
+    pass(3);
+    assertThat(followed(1)).containsExactlyInAnyOrder("first", "gap", "lasting");
+    assertThat(isCaughtUp(back)).isTrue();
+  }
+
+  @Test
+  void aStableMessageThatNoOtherDiskTookBringsItsAuthorBack() {
+    Client author = join(0, 1).getLast();
+    disk(0).fault = Fault.FULL;
+    keep(author, "order", DAY_S);
+    author.leave().await(Notice.Left.class);
+    disk(0).fault = Fault.NONE;
+    pass(10);
+    assertThat(followed(0)).containsExactly("order");
+  }
+
+  private InlineStore disk(int rank) {
+    return disks.get(nodes.get(rank));
+  }
+
+  private List<Client> join(int... ranks) {
+    List<Client> clients = Arrays.stream(ranks).mapToObj(nodes::get).map(net::join).toList();
+    pass(6);
+    return clients;
+  }
+
+  private void goAway(int rank, Client witness, int rest) {
+    net.cutOff.add(nodes.get(rank));
+    witness.awaitMembers(rest);
+    pass(3);
+  }
+
+  private void comeBack(Client client, int members) {
+    net.cutOff.remove(client.node);
+    client.awaitMembers(members);
+  }
+
+  private void keep(Client client, String text, int keepS) {
+    var send = new Request.Send(GROUP, text, new Payload(text.getBytes(UTF_8), true));
+    int outcomes = client.all(Notice.Outcome.class).size();
+    client.ask(new Request.ForStore(new KeptRequest.Keep(send, keepS, "", null)));
+    net.runUntil(() -> client.all(Notice.Outcome.class).size() > outcomes);
+  }
+
+  private List<String> followed(int rank) {
+    Client follower = net.new Client(nodes.get(rank));
+    follower.ask(new Request.ForStore(new KeptRequest.Follow(GROUP, "f", null)));
+    net.runFor(SECOND / 10);
+    return follower.all(Notice.FromStore.class).stream()
+        .<String>mapMulti((each, words) -> {
+          if (each instanceof Notice.FromStore(String _, KeptNotice kept)
+              && kept.news() instanceof KeptNotice.Told told) {
+            words.accept(
+                told.entry() instanceof PostReader.Message message
+                    ? new String(message.post().body().payload().bytes(), UTF_8)
+                    : "gap");
+          }
+        })
+        .toList();
+  }
+
+  private static boolean isCaughtUp(Client watcher) {
+    return watcher.heard.contains(new Notice.FromStore(GROUP, StoreNotice.Mark.CAUGHT_UP));
+  }
+
+  private void pass(int seconds) {
+    for (int i = 0; i < seconds; i++) {
+      net.runFor(SECOND);
+    }
+  }
+}

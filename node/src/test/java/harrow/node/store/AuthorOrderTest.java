@@ -1,0 +1,84 @@
+package harrow.node.store;
+
+import static harrow.protocol.station.Agenda.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.protocol.api.Payload;
+import harrow.protocol.api.Priority;
+import harrow.protocol.kept.Body;
+import harrow.protocol.kept.LivePost;
+import harrow.protocol.store.PostReader;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A message waits for its author's earlier ones for as long as a holder is within reach (H6). */
+class AuthorOrderTest extends KeptCamp {
+  @ParameterizedTest
+  @ValueSource(strings = {"", "a key, and so another feed"})
+  void itWaitsForOneThatHasYetToLeaveItsAuthor(String key) {
+    camp.link(ana, bo, cy);
+    camp.settle();
+    LivePost go = hold("go");
+    deliver(ana, send(ana, "cancel", HOUR_S, key), cy);
+    camp.runFor(100 * SECOND);
+    assertThat(told(cy)).isEmpty();
+
+    ana.tell(replica -> replica.kept().onOutcome(go.id("ana")));
+    camp.settle();
+    assertThat(told(cy)).containsExactly("go", "cancel");
+  }
+
+  @Test
+  void andForASlowHolderWhileTheAuthorIsAway() {
+    deliver(ana, send(ana, "go"), bo);
+    deliver(ana, send(ana, "cancel"), cy);
+    ana.kill();
+    meet(List.of(bo, cy), List.of());
+    bo.tamper = piece -> piece[0] <= 3 ? piece : new byte[0];
+    camp.link(bo, cy);
+    camp.runFor(100 * SECOND);
+    assertThat(told(cy)).isEmpty();
+
+    bo.tamper = piece -> piece;
+    camp.runFor(100 * SECOND);
+    assertThat(told(cy)).containsExactly("go", "cancel");
+  }
+
+  @Test
+  void oneThatExpiresWhileItWaitsIsStillToldWithNoTimeLeft() {
+    camp.link(ana, bo, cy);
+    camp.settle();
+    LivePost report = hold("report");
+    deliver(ana, send(ana, "urgent", 15, ""), cy);
+    skip(30);
+    deliver(ana, report, cy);
+    camp.runFor(2 * SECOND);
+
+    assertThat(told(cy)).containsExactly("report", "urgent");
+    assertThat(((PostReader.Message) after(cy, null).entries().getLast()).leftUs()).isZero();
+    skip(10);
+    assertThat(held(cy)).containsExactly("report");
+  }
+
+  @Test
+  void itDoesNotWaitForThoseThatWereReplacedInThisView() {
+    camp.link(ana, bo, cy);
+    camp.settle();
+    ana.tell(replica ->
+        IntStream.range(0, 1000)
+            .forEach(i ->
+                send(ana, replica, "" + i, HOUR_S, i % 2 == 0 ? "position" : "casualty " + i)));
+    camp.settle();
+    assertThat(told(cy)).hasSize(501).isEqualTo(held(ana));
+  }
+
+  /** It is saved, and its live message has no outcome yet. */
+  private LivePost hold(String text) {
+    Body body = new Body(new Payload(text.getBytes(UTF_8), true), HOUR_S, "", null);
+    return ana.with(replica -> replica.kept().writer().send(body, Priority.BULK, null));
+  }
+}

@@ -1,0 +1,65 @@
+package harrow.node.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.node.store.Camp.Node;
+import harrow.protocol.kept.LivePost;
+import harrow.protocol.kept.MessageId;
+import harrow.protocol.store.RecentlyLive;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Who counts as holding a kept message, and who is still owed it (H2, H7). */
+class HoldersTest extends KeptCamp {
+  @Test
+  void aDiskThatIsRevokedOrHasLeftIsNoOtherHolder() {
+    MessageId id = send(ana, "order").id("ana");
+    camp.link(ana, bo);
+    camp.settle();
+    assertThat(ana.summary.soleHolder()).isFalse();
+
+    meet(List.of(ana, cy), List.of(bo));
+    camp.settle();
+    assertThat(ana.summary.soleHolder()).isTrue();
+    meet(List.of(ana, bo, cy), List.of());
+    camp.settle();
+    assertThat(ana.summary.soleHolder()).isFalse();
+
+    revoke(bo, ana);
+    camp.settle();
+    assertThat(ana.summary.soleHolder()).isTrue();
+    assertThat(tally(ana, id).stored()).containsExactly("ana");
+  }
+
+  /** What is forgotten shows in that a neighbour is no longer left to get it live. */
+  @Test
+  void theDeliveriesThatANodeRemembersHaveOneBoundForAllItsGroups() {
+    LivePost first = send(ana, "first");
+    bo.tell(replica ->
+        replica.kept().onLive(ana.identity.credential(), first, new RecentlyLive.Place(7, 1)));
+    Node wide = camp.node(camp.ca.issue("wide", List.of("*"), camp.entropy), 0);
+    for (String group : List.of(Camp.GROUP, "a", "b", "c", "d", "e", "f", "g")) {
+      wide.replicas.transact(() -> {
+        LivePost live = send(wide, wide.replicas.of(group), "later", HOUR_S, "");
+        bo.replicas.transact(() -> {
+          for (int seq = 2; seq < 10_000; seq++) {
+            bo.replicas
+                .of(group)
+                .kept()
+                .onLive(wide.identity.credential(), live, new RecentlyLive.Place(7, seq));
+          }
+        });
+      });
+    }
+    camp.link(bo, cy);
+    camp.settle();
+    assertThat(held(cy)).containsExactly("first");
+  }
+
+  private static void revoke(Node device, Node... informed) {
+    device.kill();
+    var revoked = Map.of(device.identity.name(), device.identity.credential().generation());
+    List.of(informed).forEach(node -> node.replicas.transact(() -> node.replicas.revoke(revoked)));
+  }
+}

@@ -1,0 +1,55 @@
+package harrow.protocol.store;
+
+import static harrow.protocol.station.Agenda.NEVER;
+import static harrow.protocol.station.Agenda.SECOND;
+
+import harrow.protocol.api.Neighbour;
+import harrow.protocol.wire.Writer;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Tells a group's neighbours to exchange around this node while its disk hangs (X7). It runs on the
+ * driving thread, since the store's own can then say nothing.
+ */
+public final class HungDisk {
+  private static final long REPEAT_US = 10 * SECOND;
+
+  /** A neighbour believes it for this long, or until the store itself speaks again. */
+  static final long LEASE_US = 3 * REPEAT_US;
+
+  private final String group;
+  private final Replicas.Outputs outputs;
+  private List<Neighbour> neighbours = List.of();
+  private long dueUs;
+
+  public HungDisk(String group, Replicas.Outputs outputs) {
+    this.group = group;
+    this.outputs = outputs;
+  }
+
+  public void onNeighbours(List<Neighbour> latest) {
+    neighbours = latest;
+    dueUs = 0;
+  }
+
+  /** Returns when to look again. */
+  public long advance(long nowUs, boolean hangs) {
+    if (!hangs || neighbours.isEmpty()) {
+      dueUs = 0;
+      return NEVER;
+    }
+    if (nowUs >= dueUs) {
+      dueUs = nowUs + REPEAT_US;
+      List<Neighbour> hubs =
+          neighbours.stream()
+              .sorted(Comparator.comparing(Neighbour::way).thenComparingLong(Neighbour::id))
+              .limit(Offer.MAX_DETOURS)
+              .toList();
+      byte[] message = new Writer(64).list(hubs, (hub, to) -> to.text(hub.name())).toBytes();
+      List<byte[]> pieces = Piece.cut(Piece.Topic.HUNG, 0, message);
+      neighbours.forEach(each -> outputs.send(group, each.id(), Piece.Topic.HUNG.code(), pieces));
+    }
+    return dueUs;
+  }
+}

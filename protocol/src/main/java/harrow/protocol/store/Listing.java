@@ -1,0 +1,74 @@
+package harrow.protocol.store;
+
+import harrow.protocol.wire.Reader;
+import harrow.protocol.wire.Writer;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+
+/**
+ * An author's word on which messages it has for one member between two times, those that have yet
+ * to go out included (H6).
+ *
+ * @param whole whether the author has caught up, and so knows that its disk lacks none
+ */
+record Listing(long afterUs, long upToUs, boolean whole, NavigableSet<Long> times) {
+  /** So many fit a piece. */
+  private static final int MAX_TIMES = 128;
+
+  record Question(String asker, long afterUs, long upToUs) {
+    void write(Writer out) {
+      out.text(asker).number(afterUs).number(upToUs);
+    }
+
+    static Question read(Reader in) {
+      return new Question(in.text(), in.number(), in.number());
+    }
+  }
+
+  static Listing of(Posts posts, String self, Question asked, boolean whole) {
+    NavigableSet<Long> times = new TreeSet<>();
+    long upToUs = asked.upToUs;
+    for (Feed feed : posts.feeds.of(self)) {
+      if (!feed.isFile()
+          && feed.count > 0
+          && feed.latestUs > asked.afterUs
+          && posts.feeds.mayGive(feed, asked.asker)) {
+        long afterUs = Math.max(asked.afterUs, feed.header.baseUs() - 1);
+        times.addAll(
+            posts.rows.timesIn(
+                feed.key(), afterUs, Math.min(upToUs, feed.latestUs), MAX_TIMES + 1));
+      }
+      while (times.size() > MAX_TIMES) {
+        upToUs = times.removeLast() - 1;
+      }
+    }
+    return new Listing(asked.afterUs, upToUs, whole, times);
+  }
+
+  boolean covers(long fromUs, long toUs) {
+    return afterUs <= fromUs && toUs <= upToUs;
+  }
+
+  boolean showsNoneBetween(long fromUs, long toUs) {
+    return covers(fromUs, toUs) && !(times.higher(fromUs) instanceof Long next && next < toUs);
+  }
+
+  void write(Writer out) {
+    out.number(afterUs).number(upToUs).flag(whole).number(times.size());
+    long lastUs = afterUs;
+    for (long timeUs : times) {
+      out.number(timeUs - lastUs);
+      lastUs = timeUs;
+    }
+  }
+
+  static Listing read(Reader in) {
+    Listing listing = new Listing(in.number(), in.number(), in.flag(), new TreeSet<>());
+    long timeUs = listing.afterUs;
+    for (int left = in.upTo(MAX_TIMES); left > 0; left--) {
+      timeUs += in.number();
+      listing.times.add(timeUs);
+    }
+    return listing;
+  }
+}
