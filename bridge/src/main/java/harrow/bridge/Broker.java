@@ -36,6 +36,7 @@ final class Broker {
   private final Deliveries deliveries;
   private final KeptCursors cursors;
   private final Refill refill;
+  private final NodePulse pulse;
   private final Guesses guesses = new Guesses();
   private final Map<String, Connection> connections = new HashMap<>();
   private final Map<String, Outbox> outboxes = new HashMap<>();
@@ -54,6 +55,7 @@ final class Broker {
     this.deliveries = new Deliveries(lanes, sessions, local, clock, this::log);
     this.cursors = new KeptCursors(groups, lanes, sessions);
     this.refill = new Refill(groups, sessions);
+    this.pulse = new NodePulse(groups, this::onSilence);
   }
 
   /** Returns the connection that had this client's id. */
@@ -208,6 +210,19 @@ final class Broker {
     var _ = publishHere(Notices.gap(gap));
   }
 
+  /** A view is withdrawn for as long as the node cannot say whether it still stands. */
+  private void onSilence(boolean silent) {
+    log(silent ? "the node is not answering" : "the node answers again");
+    for (String group : groups()) {
+      if (lanes.of(group).view().orElse(null) instanceof Event.View view) {
+        var _ = publishHere(silent ? Notices.noView(group) : Notices.view(view));
+        if (silent) {
+          onGap(new Event.Gap(group, view.view(), "silent", List.of()));
+        }
+      }
+    }
+  }
+
   private void onLeft(Event.Left left) {
     String group = left.group();
     log("out of " + group + ": " + left.reason());
@@ -251,6 +266,7 @@ final class Broker {
     deliveries.tick();
     sessions.tick();
     refill.tick();
+    pulse.tick();
     wills.tick();
   }
 
@@ -275,7 +291,7 @@ final class Broker {
 
   /** Those of them that it is out of at present. */
   List<String> unheard() {
-    return used.stream().filter(group -> !lanes.of(group).hasView()).toList();
+    return used.stream().filter(group -> lanes.of(group).view().isEmpty()).toList();
   }
 
   LocalTopics local() {

@@ -32,6 +32,9 @@ interface Groups {
 
   CompletableFuture<Outcome> send(Send send);
 
+  /** Completes when the node answers, or is known to be gone. */
+  CompletableFuture<?> ping();
+
   /** How long the operator wants publications of QoS 1 to be kept, if at all. */
   Optional<Duration> keepFor();
 

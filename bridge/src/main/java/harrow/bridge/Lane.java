@@ -113,8 +113,8 @@ final class Lane {
         .map(Publication::topic);
   }
 
-  boolean hasView() {
-    return view != null;
+  Optional<Event.View> view() {
+    return Optional.ofNullable(view);
   }
 
   /** Whether the kept message with that id is its own, and it will see to its delivery here. */

@@ -121,6 +121,11 @@ final class NodeGroups implements Groups {
   }
 
   @Override
+  public CompletableFuture<?> ping() {
+    return answer(client.status());
+  }
+
+  @Override
   public void follow(String group, String after) {
     var _ = client.keeping().follow(group, after, follower);
   }

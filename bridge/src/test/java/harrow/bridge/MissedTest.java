@@ -9,6 +9,7 @@ import harrow.client.StoreEvent;
 import harrow.client.Value;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** What a stored session is told of what it has missed, and what its second copies say. */
@@ -138,6 +139,20 @@ class MissedTest extends Rig {
     confirmAll();
     connect(STORED + "3c08 0003672f78 0002 32" + "3c08 0003672f78 0003 33");
     assertThat(requests).containsExactly("1", "1", "2", "3");
+  }
+
+  @Test
+  void aFrozenNodeHasNoView() {
+    say(CONNECT_3 + subscribe("g") + subscribe("$harrow/#"));
+    pong = new CompletableFuture<>();
+    for (int i = 0; i < 40; i++) {
+      pass(Broker.TICK_MS);
+    }
+    assertThat(heard()).contains(publish("$harrow/views/g", ""), hex("$harrow/gaps/g"));
+
+    pong.complete(true);
+    pass(Broker.TICK_MS);
+    assertThat(heard()).contains(hex("members"));
   }
 
   static StoreEvent value(String topic, String stamp, String text) {

@@ -76,6 +76,7 @@ class Rig implements Groups {
   Optional<Duration> keepFor = Optional.empty();
   final Broker broker;
   CompletableFuture<Optional<String>> claimed = CompletableFuture.completedFuture(Optional.empty());
+  CompletableFuture<Boolean> pong = CompletableFuture.completedFuture(true);
   long nowMs;
   EmbeddedChannel channel;
 
@@ -247,6 +248,11 @@ class Rig implements Groups {
         Optional.empty(),
         Optional.empty(),
         payload);
+  }
+
+  @Override
+  public CompletableFuture<?> ping() {
+    return pong;
   }
 
   @Override

@@ -121,6 +121,11 @@ public final class MqttFuzzer implements Groups {
   }
 
   @Override
+  public CompletableFuture<?> ping() {
+    return CompletableFuture.completedFuture(true);
+  }
+
+  @Override
   public void follow(String group, String after) {}
 
   @Override

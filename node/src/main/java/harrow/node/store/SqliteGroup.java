@@ -47,6 +47,7 @@ final class SqliteGroup implements GroupStorage {
   private final Database database;
   private final Sealer sealer;
   private final StoredAuthors authors;
+  private final EndedClaims ended;
   private final String name;
   private final long group;
   private final SqlitePosts posts;
@@ -58,12 +59,14 @@ final class SqliteGroup implements GroupStorage {
       Database database,
       Sealer sealer,
       StoredAuthors authors,
+      EndedClaims ended,
       String name,
       Runnable beforeWriting,
       Consumer<String> warn) {
     this.database = database;
     this.sealer = sealer;
     this.authors = authors;
+    this.ended = ended;
     this.name = name;
     this.beforeWriting = beforeWriting;
     this.warn = warn;
@@ -369,9 +372,17 @@ final class SqliteGroup implements GroupStorage {
   }
 
   @Override
+  public boolean hasEnded(long claim) {
+    return ended.has(claim);
+  }
+
+  @Override
   public void removeNote(int kind, long id) {
     // A claim that a failing disk refused has no note, and must not need that disk in order to end.
     if (database.number("SELECT 1 " + NOTE, group, kind, id).isPresent()) {
+      if (kind == NoteKinds.CLAIM) {
+        ended.onEnding(id);
+      }
       database.update("DELETE " + NOTE, group, kind, id);
     }
   }

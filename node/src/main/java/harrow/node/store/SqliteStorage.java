@@ -17,6 +17,7 @@ public final class SqliteStorage implements Storage, AutoCloseable {
   final Database database;
   private final Sealer sealer;
   private final StoredAuthors authors;
+  private final EndedClaims ended;
   private final MachineTime time;
   private final Consumer<String> warn;
   private boolean hasPurged;
@@ -32,6 +33,7 @@ public final class SqliteStorage implements Storage, AutoCloseable {
     sealer = new Sealer(identity, entropy);
     String name = HexFormat.of().toHexDigits(sealer.idOf("file", new byte[0])) + ".db";
     database = new Database(directory.toAbsolutePath().resolve(name), time, sealer, warn);
+    ended = new EndedClaims(database.file());
     authors = new StoredAuthors(database, sealer, identity.authority());
   }
 
@@ -57,7 +59,7 @@ public final class SqliteStorage implements Storage, AutoCloseable {
 
   @Override
   public GroupStorage of(String group) {
-    return new SqliteGroup(database, sealer, authors, group, this::purgeOnce, warn);
+    return new SqliteGroup(database, sealer, authors, ended, group, this::purgeOnce, warn);
   }
 
   /**
@@ -81,6 +83,7 @@ public final class SqliteStorage implements Storage, AutoCloseable {
   @Override
   public void commit() {
     database.commit();
+    ended.onCommit();
   }
 
   /** How long the last commit took that had anything to write. */
@@ -92,6 +95,7 @@ public final class SqliteStorage implements Storage, AutoCloseable {
   public void rollBack() {
     database.close();
     authors.forget();
+    ended.onRollback();
   }
 
   /**

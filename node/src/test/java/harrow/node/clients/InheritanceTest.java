@@ -23,10 +23,11 @@ import org.junit.jupiter.api.io.TempDir;
 class InheritanceTest {
   private final Pair pair = new Pair();
   private final Identity ana = pair.identities.get("ana");
+  @TempDir private Path directory;
   @AutoClose private InlineStore store;
 
   @BeforeEach
-  void open(@TempDir Path directory) {
+  void open() {
     store = new InlineStore(directory, ana, () -> pair.nowUs);
   }
 
@@ -53,6 +54,22 @@ class InheritanceTest {
     runTwentySeconds();
 
     assertThat(store.replicas.claimsByGroup().get("medics")).containsExactly(1L);
+  }
+
+  @Test
+  void aWillThatWasWithdrawnOnAFullDiskIsNotFired() {
+    store.replicas.transact(() -> store.replicas.of(GROUP).claims().claim(1, "old", will(1)));
+    store.fault = Fault.FULL;
+    store.replicas.transact(() -> store.replicas.of(GROUP).claims().discard(1));
+    store.close();
+    store = new InlineStore(directory, ana, () -> pair.nowUs);
+    pair.ana.useStore(store, ana.authority(), Entropy.seeded(2));
+    Client client = pair.join(pair.ana);
+    runTwentySeconds();
+
+    assertThat(client.all(Notice.Message.class)).isEmpty();
+    assertThat(store.replicas.claimsByGroup().get(GROUP)).isEmpty();
+    assertThat(directory).isDirectoryNotContaining("glob:**-ended-*");
   }
 
   private void runTwentySeconds() {

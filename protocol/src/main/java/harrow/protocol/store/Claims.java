@@ -126,7 +126,8 @@ public final class Claims {
   public Optional<Firing> fire(long id, long unsavedUs) {
     if (!(note(id) instanceof Note note)
         || !(note.will instanceof Will will)
-        || isSuperseded(note)) {
+        || isSuperseded(note)
+        || records.shelf.hasEnded(id)) {
       return Optional.empty();
     }
     Draft draft = will.draft();

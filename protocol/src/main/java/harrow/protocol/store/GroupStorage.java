@@ -70,6 +70,9 @@ public interface GroupStorage {
 
   void removeNote(int kind, long id);
 
+  /** Whether a claim's note is there only because the transaction that removed it has failed. */
+  boolean hasEnded(long claim);
+
   /** Whether damaged records have been found and removed since this was last asked. */
   boolean removeDamaged();
 
