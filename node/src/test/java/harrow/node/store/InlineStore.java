@@ -30,17 +30,27 @@ public final class InlineStore implements Store, AutoCloseable {
   public Fault fault = Fault.NONE;
   public boolean hangs;
   public final Replicas replicas;
+
+  /** When the store wants its next poll, even if it has no job. */
+  public long dueUs;
+
   private final List<Job<?>> jobs = new ArrayList<>();
   private final Queue<Consumer<Replicas.Outputs>> answers = new ArrayDeque<>();
   private final SqliteStorage storage;
 
   public InlineStore(Path directory, Identity identity, LongSupplier nowUs) {
-    MachineTime time = new MachineTime(nowUs, nowUs, "boot", 0);
-    storage =
-        new SqliteStorage(
-            directory, identity, Entropy.seeded(identity.name().hashCode()), time, _ -> {});
-    replicas =
-        new Replicas(identity, new Faulty(), Limits.DEFAULT, new Deferred(answers::add), _ -> {});
+    this(
+        directory,
+        identity,
+        new MachineTime(nowUs, nowUs, "boot", 0),
+        Entropy.seeded(identity.name().hashCode()),
+        Limits.DEFAULT);
+  }
+
+  public InlineStore(
+      Path directory, Identity identity, MachineTime time, Entropy entropy, Limits limits) {
+    storage = new SqliteStorage(directory, identity, entropy, time, _ -> {});
+    replicas = new Replicas(identity, new Faulty(), limits, new Deferred(answers::add), _ -> {});
   }
 
   private final class Faulty implements Storage {
@@ -114,7 +124,7 @@ public final class InlineStore implements Store, AutoCloseable {
     List<Job<?>> batch = List.copyOf(jobs);
     jobs.clear();
     Job.runAll(replicas, batch, answers::add);
-    replicas.advance();
+    dueUs = replicas.advance();
     while (!answers.isEmpty()) {
       answers.remove().accept(outputs);
     }
