@@ -34,7 +34,7 @@ public final class CongestionWindow {
   public void onAcknowledgement(long nowUs, Sample sample) {
     int settled = sample.arrived + sample.lost;
     loss += (sample.lost - loss * settled) * LOSS_WEIGHT / Math.max(1, settled * LOSS_WEIGHT);
-    if (sample.queueing || (sample.lost > 0 && loss > CONGESTIVE_LOSS)) {
+    if (sample.queueing || (sample.lost > 0 && isLossy())) {
       congestedUs = nowUs;
       // A link that has little in flight did not cause the queue, and would gain nothing.
       if (nowUs - decreasedUs > sample.rttUs && sample.inFlightBytes > MIN_BYTES) {
@@ -52,6 +52,11 @@ public final class CongestionWindow {
   /** Whether the path has shown no congestion for as long as a heal may take. */
   public boolean isCalm(long nowUs) {
     return nowUs - congestedUs > Promised.HEAL_US;
+  }
+
+  /** Whether the path loses far more than a radio does. */
+  public boolean isLossy() {
+    return loss > CONGESTIVE_LOSS;
   }
 
   public int bytes() {

@@ -13,6 +13,7 @@ public final class Discovery implements Service {
   private final Directory directory;
   private final Relays relays;
   private final OwnAddress ownAddress;
+  private final Proximity proximity;
   private final SiteFinder siteFinder;
   private final UplinkGossip uplinkGossip;
   private final OutageGossip outageGossip;
@@ -22,6 +23,7 @@ public final class Discovery implements Service {
     relays = links.relays();
     ownAddress = new OwnAddress(station);
     siteFinder = new SiteFinder(station, links);
+    proximity = new Proximity(station, links, siteFinder);
     uplinkGossip = new UplinkGossip(station, links);
     outageGossip = new OutageGossip(station, links);
   }
@@ -30,6 +32,8 @@ public final class Discovery implements Service {
   public void poll() {
     relays.poll();
     ownAddress.poll();
+    proximity.poll();
+    siteFinder.poll();
     directory.poll();
     uplinkGossip.poll();
     outageGossip.poll();
@@ -47,6 +51,7 @@ public final class Discovery implements Service {
       case NodeFrame.Claim claim -> directory.receive(from, claim);
       case NodeFrame.Referral referral -> directory.receive(from, referral);
       case NodeFrame.SharedKey key -> directory.receive(from, key);
+      case NodeFrame.Nearness nearness -> proximity.onVote(from, nearness.vote());
       case NodeFrame.SiteName name -> siteFinder.onName(from, name);
       case NodeFrame.UplinkNews news -> uplinkGossip.onNews(from, news);
       case NodeFrame.OutageNews news -> outageGossip.onNews(from, news);
@@ -56,11 +61,13 @@ public final class Discovery implements Service {
 
   @Override
   public void onAnswer(Link link) {
+    proximity.onAnswer();
     directory.onAnswer(link);
   }
 
   @Override
   public void onReset(Link link) {
+    proximity.onReset(link);
     directory.onReset(link);
   }
 
@@ -79,6 +86,7 @@ public final class Discovery implements Service {
   @Override
   public void onRevocation() {
     directory.onRevocation();
+    proximity.onRevocation();
     uplinkGossip.onRevocation();
     ownAddress.review();
   }

@@ -40,6 +40,7 @@ public final class SiteFinder {
   private long term;
   private long sharedSinceUs = NEVER;
   private long electedUs = LONG_AGO;
+  private long electAgainUs = NEVER;
 
   public SiteFinder(Station station, Links links) {
     this.station = station;
@@ -58,9 +59,25 @@ public final class SiteFinder {
     if (!link.isFar()) {
       mine().sendTo(link);
     } else if (station.nowUs() - electedUs > SETTLING_US) {
-      stand(Math.min(term + 1, Integer.MAX_VALUE));
-      flood();
+      elect();
     }
+  }
+
+  /** D12: guesses are given up one by one, and the first election spreads by those that remain. */
+  void electAgainAt(long atUs) {
+    electAgainUs = atUs;
+  }
+
+  void poll() {
+    if (station.agenda.due(electAgainUs)) {
+      electAgainUs = NEVER;
+      elect();
+    }
+  }
+
+  private void elect() {
+    stand(Math.min(term + 1, Integer.MAX_VALUE));
+    flood();
   }
 
   public void onName(Link from, SiteName theirs) {

@@ -52,7 +52,8 @@ public sealed interface NodeFrame extends Frame {
         new Kind(
             12, WatchSites.class, in -> new WatchSites(in.list(WatchSites.MOST, Contact::read))),
         new Kind(
-            13, InReach.class, in -> new InReach(in.text(), in.list(InReach.MOST, Reader::text))));
+            13, InReach.class, in -> new InReach(in.text(), in.list(InReach.MOST, Reader::text))),
+        new Kind(14, Nearness.class, in -> new Nearness(in.oneOf(Nearness.Vote.values()))));
   }
 
   /** Sends it in place of any of its kind that has not left, so a flood is not passed on (V15). */
@@ -192,6 +193,23 @@ public sealed interface NodeFrame extends Frame {
     @Override
     public void write(Writer out) {
       out.text(sentry).list(names, (name, w) -> w.text(name));
+    }
+  }
+
+  /** Whether I take you for a node of my site, though the round trip does not show it (D12). */
+  record Nearness(Vote vote) implements NodeFrame {
+    /** What the sender has found. */
+    public enum Vote {
+      FAR,
+      NEAR,
+
+      /** Some link of our site that was only guessed to be near is a bottleneck. */
+      GUESSED_WRONG
+    }
+
+    @Override
+    public void write(Writer out) {
+      out.number(Codec.codeOf(vote));
     }
   }
 

@@ -245,7 +245,8 @@ public final class Link implements Channel {
 
   /** The same for the present, as nearly as two ends that may be starved can show it (L20). */
   public boolean hasJustAnswered() {
-    return hasAnswered(agenda.nowUs() - (hasStarvedEnd() ? Promised.DEEPEST_QUEUE_US : 0));
+    long agreedUs = path.agreedNear ? Math.min(minRttUs(), distance().us()) : 0;
+    return hasAnswered(agenda.nowUs() - (hasStarvedEnd() ? Promised.DEEPEST_QUEUE_US : agreedUs));
   }
 
   /** How short of processor time the peer last said that it was (L14). */
@@ -354,6 +355,29 @@ public final class Link implements Channel {
   @Override
   public boolean isFar() {
     return path.isFar();
+  }
+
+  /** D5: whether both ends have labels, which then decide whether it is far. */
+  public boolean isLabelled() {
+    return path.isLabelled();
+  }
+
+  public Distance distance() {
+    return path.distance;
+  }
+
+  /** D12: says whether both ends take it for near, whatever its round trip. */
+  public void setAgreedNear(boolean agreed) {
+    if (path.agreedNear != agreed) {
+      path.agreedNear = agreed;
+      links.activate(this);
+      receiver.reportDistance();
+    }
+  }
+
+  /** Where its packets go. */
+  public Address routeAddress() {
+    return route.address();
   }
 
   @Override

@@ -86,6 +86,7 @@ public final class Links {
   @Nullable String actingFor;
 
   public final PacketTrains trains;
+  public final WidthProbe widthProbe;
   final HintQueue hints;
   final NetworkHealth nearHealth = new NetworkHealth();
   private final Scheduler scheduler;
@@ -113,6 +114,7 @@ public final class Links {
     uplink = new Uplink(station.nowUs());
     station.agenda.takeSlipFrom(uplink.slip::totalUs);
     trains = new PacketTrains(this);
+    widthProbe = new WidthProbe(station.agenda);
     hints = new HintQueue(station.agenda, uplink.hints);
     active = new ActiveLinks(station.agenda);
     keepAlive = new KeepAlive(this);

@@ -1,5 +1,7 @@
 package harrow.protocol.link;
 
+import static harrow.protocol.link.Train.MOST_PACKETS;
+import static harrow.protocol.link.Train.PACKET_BYTES;
 import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.station.Agenda.SECOND;
@@ -7,7 +9,6 @@ import static harrow.protocol.station.Agenda.SECOND;
 import harrow.protocol.congestion.UplinkController;
 import harrow.protocol.congestion.UplinkRate;
 import harrow.protocol.path.PathEstimator;
-import harrow.protocol.session.Session;
 import harrow.protocol.station.Promised;
 import harrow.protocol.station.Station;
 import java.util.List;
@@ -23,9 +24,7 @@ import org.jspecify.annotations.Nullable;
  * however thin the uplink is.
  */
 public final class PacketTrains {
-  private static final int PACKET_BYTES = Promised.LEAST_DATAGRAM_BYTES;
   private static final int FIRST_PACKETS = 4;
-  private static final int MOST_PACKETS = 96;
 
   /** The least round trip may be a handshake's, which took as long as so many packets do. */
   private static final int UNTIMED_PACKETS = 2;
@@ -39,9 +38,6 @@ public final class PacketTrains {
   private static final double CONCLUSIVE_RATE = 1_500_000;
 
   private static final int TRIALS = 4;
-
-  /** A train is on its way over that link, whose peer had counted so many padded packets before. */
-  private record Train(Link link, long sentUs, int packets, int countBefore) {}
 
   private final Links links;
   private final Station station;
@@ -109,13 +105,10 @@ public final class PacketTrains {
       packets = FIRST_PACKETS;
     }
     nextUs = nowUs + (SECOND << trials);
-    if (peer != null && peer.sessions.current() instanceof Session session) {
+    if (peer != null && Train.send(peer, nowUs, packets) instanceof Train sent) {
       begun = true;
       arrived = 0;
-      train = new Train(peer, nowUs, packets, peer.path.paddedEchoed());
-      for (int i = 0; i < packets; i++) {
-        peer.sender.sendPadded(session, peer.stream(), PACKET_BYTES);
-      }
+      train = sent;
     }
   }
 
@@ -148,21 +141,21 @@ public final class PacketTrains {
 
   /** That link's peer has said how many padded packets it has had. A few may have been lost. */
   void onCount(Link link) {
-    if (train == null || train.link != link) {
+    if (train == null || train.link() != link) {
       return;
     }
-    int count = Math.min(train.packets, (link.path.paddedEchoed() - train.countBefore) & 0xff);
+    int count = train.counted();
     if (count > arrived) {
       arrived = count;
-      tookUs = station.nowUs() - station.agenda.waitUs() - train.sentUs - link.minRttUs();
+      tookUs = station.nowUs() - station.agenda.waitUs() - train.sentUs() - link.minRttUs();
     }
-    if (arrived < train.packets - train.packets / 8) {
+    if (!train.isThrough(arrived)) {
       return;
     }
     double shown = shownOver(Math.max(tookUs, RESOLUTION_US));
     packets = (int) Math.min(MOST_PACKETS, shown * TRAIN_US / SECOND / PACKET_BYTES);
-    if (packets > train.packets + train.packets / 5) {
-      if (train.packets > FIRST_PACKETS) {
+    if (packets > train.packets() + train.packets() / 5) {
+      if (train.packets() > FIRST_PACKETS) {
         expect(shown);
       }
       nextUs = station.nowUs() + RESOLUTION_US + tookUs / 4;

@@ -1,7 +1,7 @@
 package harrow.protocol.link;
 
+import static harrow.protocol.link.Distance.NEAR_US;
 import static harrow.protocol.station.Agenda.LONG_AGO;
-import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.protocol.congestion.Budget;
@@ -19,9 +19,6 @@ import harrow.protocol.station.Starvation;
  * and size to the estimator and the congestion controllers.
  */
 final class Path implements Outbound.Fates {
-  /** Light crosses no more than a town in this time, nor a packet more than a local network. */
-  private static final long NEAR_US = 8 * MS;
-
   /** How long a fault can keep packets waiting on a machine whose nodes all rekey at once. */
   private static final long BURST_US = Promised.FADE_US / 2;
 
@@ -43,9 +40,15 @@ final class Path implements Outbound.Fates {
   /** L15: the peer is not granted all of this node's groups, so its word alone slows none. */
   boolean outsider;
 
+  /** D12: both ends take the path for a local one, though it may be too slow to show that. */
+  boolean agreedNear;
+
+  Distance distance = new Distance();
+
   private final Transit transit = new Transit();
   private final Uplink uplink;
   private PathEstimator estimator = new PathEstimator();
+  private StarvedWindow starvedWindow = new StarvedWindow();
   private Header.Means means = Header.Means.UNKNOWN;
   private ClockSlip.Offset peerClock;
   private boolean near;
@@ -86,6 +89,11 @@ final class Path implements Outbound.Fates {
   void label(boolean sameSite) {
     labelled = true;
     near = sameSite;
+    agreedNear = false;
+  }
+
+  boolean isLabelled() {
+    return labelled;
   }
 
   /** The peer has restarted, on another clock and perhaps in another place, or the route is new. */
@@ -93,7 +101,9 @@ final class Path implements Outbound.Fates {
     peerStamp = Header.NONE;
     clockOffset = Header.NONE;
     peerClock = uplink.slip.new Offset();
-    labelled = near = false;
+    labelled = near = agreedNear = false;
+    distance = new Distance();
+    starvedWindow = new StarvedWindow();
     quickWanted = 1;
     straggler.forget();
     estimator = new PathEstimator();
@@ -103,6 +113,7 @@ final class Path implements Outbound.Fates {
   /** A node that is pressed works through the replies late, which is no queue at its uplink. */
   void onHandshake(long nowUs, long roundTripUs, long resumedUs, boolean pressed) {
     estimator.onRoundTrip(nowUs, roundTripUs);
+    measure(nowUs, roundTripUs);
     classify(roundTripUs);
     if (measuresUplink() && !pressed && nowUs - roundTripUs >= resumedUs) {
       // No floor is known yet, but whatever exceeds the longest round trip is a queue.
@@ -170,6 +181,9 @@ final class Path implements Outbound.Fates {
         transitUs = Math.min(transitUs, sampleUs - transit.ownDelayUs(header, waitUs));
         estimator.onRoundTrip(nowUs, sampleUs - transit.ownDelayUs(header, waitUs));
       }
+      if (transitUs < distance.us()) {
+        measure(nowUs, transitUs);
+      }
       if (transitUs < NEAR_US) {
         classify(transitUs);
       }
@@ -180,6 +194,12 @@ final class Path implements Outbound.Fates {
     if (!bystander) {
       peerClock.onEcho(nowUs, offset, sampleUs);
     }
+    if (Math.min(estimator.minRttUs(), transitUs) - 2 * PathEstimator.JITTER_US > distance.us()
+        && peerPressure() == 0) {
+      // The estimator is the quicker to tell a longer route from a queue.
+      distance = new Distance();
+    }
+    measure(nowUs, Math.min(sampleUs, transitUs));
     classify(Math.min(sampleUs, transitUs));
     if (measuresUplink()) {
       uplink.outbound.onPacket(nowUs, believedUs(estimator.queueUs()));
@@ -187,6 +207,17 @@ final class Path implements Outbound.Fates {
     }
     unechoedHeaders = 0;
     return true;
+  }
+
+  private void measure(long nowUs, long sampleUs) {
+    boolean wasPassing = distance.mayBePassing();
+    boolean falls = Distance.reachFrom(sampleUs) < distance.us();
+    distance.onRoundTrip(nowUs, sampleUs);
+    if (distance.mayBePassing() && !wasPassing && !outsider && !bystander) {
+      uplink.shortenedUs = nowUs;
+    } else if (falls && nowUs - uplink.shortenedUs < Promised.SPLIT_US / 2) {
+      distance.doubt();
+    }
   }
 
   /** L15: a peer that feigns a queue must not put off other groups' verdicts by much. */
@@ -206,8 +237,8 @@ final class Path implements Outbound.Fates {
   private void classify(long sampleUs) {
     // A peer that is short of processor time is seldom quick twice running, however near it is.
     int quickNeeded = peerPressure() > 0 ? 1 : QUICK_IN_A_ROW;
-    quickWanted =
-        sampleUs < NEAR_US ? Math.clamp(quickWanted - 1, 0, quickNeeded - 1) : QUICK_IN_A_ROW;
+    boolean quick = sampleUs < NEAR_US && !distance.mayBePassing();
+    quickWanted = quick ? Math.clamp(quickWanted - 1, 0, quickNeeded - 1) : QUICK_IN_A_ROW;
     // Two starved nodes delay each other as steadily as a longer route would.
     boolean slow = sampleUs >= 2 * NEAR_US && !Starvation.isShownBy(peerPressure());
     slowInARow = slow ? Math.min(slowInARow + 1, QUICK_IN_A_ROW) : 0;
@@ -220,7 +251,7 @@ final class Path implements Outbound.Fates {
 
   /** Whether another sample may well show that the path is near. */
   boolean seemsNear() {
-    return !labelled && !near && quickWanted < QUICK_IN_A_ROW;
+    return !labelled && isFar() && quickWanted < QUICK_IN_A_ROW;
   }
 
   /** After an outage, what was lost says nothing of congestion. */
@@ -234,7 +265,14 @@ final class Path implements Outbound.Fates {
     long lostBeforeUs = header.echoedUs(nowUs) - estimator.reorderingUs();
     stream.expressOut.acknowledge(receipts.express(), lostBeforeUs, this);
     stream.controlOut.acknowledge(receipts.control(), lostBeforeUs, this);
+    int messageBytes = stream.messagesOut.inFlightBytes();
+    int controlBytes = arrivedBytes;
     stream.messagesOut.acknowledge(receipts.messages(), lostBeforeUs, this);
+    if (arrived > 0) {
+      long lateUs = nowUs - echoedUs - estimator.minRttUs();
+      starvedWindow.onReceipt(
+          nowUs, peerPressure(), messageBytes, arrivedBytes - controlBytes, lateUs);
+    }
     if (largeArrived + largeLost > 0) {
       mtu.onLargePackets(largeArrived > 0);
     }
@@ -251,10 +289,17 @@ final class Path implements Outbound.Fates {
               packetsArrived,
               packetsLost,
               isQueueing()));
+      distance.onReceipt(nowUs, isFull());
     }
     if (measuresUplink()) {
       report(nowUs);
     }
+  }
+
+  /** A wait at a peer that is short of processor time says nothing of the network. */
+  private boolean isFull() {
+    return peerPressure() == 0
+        && (window.isLossy() || (timed && estimator.queueUs() > 2 * PathEstimator.JITTER_US));
   }
 
   /** The window is the second line of defence, so it bears half as much again as the uplink. */
@@ -368,19 +413,16 @@ final class Path implements Outbound.Fates {
 
   /** Whether the path leaves the site, or may. */
   boolean isFar() {
-    return !near;
+    return !near && !agreedNear;
   }
 
   boolean measuresUplink() {
     return isFar() && !bystander;
   }
 
-  /**
-   * L20: how many bytes of messages may be in flight. A starved peer reads its socket in order, so
-   * whatever it is sent beyond a few packets only keeps its roll calls waiting.
-   */
+  /** L12, L20: how many bytes of messages may be in flight. */
   int messageWindow() {
-    return Math.min(window.bytes(), Starvation.windowBytes(peerPressure()));
+    return Math.min(window.bytes(), starvedWindow.bytes(peerPressure()));
   }
 
   int peerPressure() {

@@ -161,6 +161,8 @@ final class Receiver {
     if (direct ? !link.isFar() && leavesNetwork(former, route) : !route.equals(former)) {
       path.startOver();
       path.mtu.reserve(route.isRelayed() ? RoutePacket.Relayed.OVERHEAD_BYTES : 0);
+    } else if (!route.equals(former)) {
+      path.distance = new Distance();
     }
     String label = links.station.label();
     if (!label.isEmpty() && !link.contact().site().isEmpty()) {
@@ -201,6 +203,7 @@ final class Receiver {
     }
     if (header.sizeHeard() > 0) {
       links.trains.onCount(link);
+      links.widthProbe.onCount(link);
     }
     if (header.padded()) {
       sender.confirmSize(length + Session.OVERHEAD_BYTES);
@@ -272,15 +275,19 @@ final class Receiver {
     if (link.poller.wasSuspect()) {
       agenda.soon();
     }
+    reportDistance();
+    if (reachability.settle()) {
+      links.stir();
+      links.listener.onAnswer(link);
+    }
+  }
+
+  void reportDistance() {
     if (wasFar != link.isFar()) {
       wasFar = link.isFar();
       if (!link.isBystander()) {
         links.listener.onDistance(link);
       }
-    }
-    if (reachability.settle()) {
-      links.stir();
-      links.listener.onAnswer(link);
     }
   }
 }

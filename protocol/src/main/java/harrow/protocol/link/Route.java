@@ -268,7 +268,10 @@ final class Route {
       return;
     }
     boolean peerUsesIt = other.heardUs >= other.firstWinUs;
-    boolean confirmed = candidate(address).confirmedUs >= other.firstWinUs - CHALLENGE_GAP_US;
+    // D5: a lossy local network often loses a challenge, and a detour would cut the site in two.
+    boolean confirmed =
+        candidate(address).confirmedUs >= other.firstWinUs - CHALLENGE_GAP_US
+            || (other.address.isRelayed() && !link.isFar() && !link.isSuspect() && !link.isDown());
     boolean peerHasLeft = peerUsesIt && heardUs < other.firstWinUs;
     if (isShorter(other.address, address) && peerUsesIt && nowUs >= heldDownUntilUs) {
       moveTo(other);

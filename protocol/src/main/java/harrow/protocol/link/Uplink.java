@@ -65,6 +65,9 @@ final class Uplink {
   /** When something that ranks above bulk last waited for the budget (O14). */
   long claimedUs = Agenda.LONG_AGO;
 
+  /** When a long path last turned short (D5). */
+  long shortenedUs = Agenda.LONG_AGO;
+
   private int busyLinks;
   private int silentLinks;
   private long lostUs;

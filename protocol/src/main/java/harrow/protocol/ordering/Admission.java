@@ -30,6 +30,9 @@ public final class Admission {
   /** So much is shared by use. It is a round trip's part of the shortest horizon. */
   private static final double EARNED_PART = 1 / 3.0;
 
+  /** The first window after a loss. It is one batch, so it costs a link no more than a message. */
+  private static final int LEAST_CEILING = Log.BATCH_WEIGHT;
+
   /** The last of this sender's messages to be numbered. */
   private record Sample(int weight, long delayUs, long atUs) {}
 
@@ -48,6 +51,11 @@ public final class Admission {
   private double recent;
 
   private double own;
+
+  /** What the window may not exceed, since a view ended at that time with much unnumbered. */
+  private long ceiling;
+
+  private long overshotUs = LONG_AGO;
 
   public Admission(Agenda agenda) {
     this.agenda = agenda;
@@ -93,6 +101,25 @@ public final class Admission {
 
   void onNumbered(Priority priority, int weight, long delayUs) {
     latest.put(priority, new Sample(weight, delayUs, agenda.nowUs()));
+    ceiling += delayUs <= onTimeUs ? weight : weight / 2;
+  }
+
+  /**
+   * A view has ended that numbered so much of this sender's, and left the rest to be {@code
+   * unknown} although it had waited since that time. Clients send those again, and the limit is not
+   * measured while views follow each other quickly. So this counts as a loss does in TCP: the
+   * window falls to half of what got through, and grows by what is numbered, or half if late.
+   */
+  void onViewEnded(long numbered, int unnumbered, long waitingSinceUs) {
+    if (unnumbered > Math.max(numbered / 4, hasOvershot() ? 0 : Limit.LEAST_WEIGHT)
+        && agenda.nowUs() - waitingSinceUs > onTimeUs) {
+      ceiling = Math.max(LEAST_CEILING, numbered / 2);
+      overshotUs = agenda.nowUs();
+    }
+  }
+
+  private boolean hasOvershot() {
+    return agenda.nowUs() - overshotUs < Promised.HEAL_US;
   }
 
   /**
@@ -148,6 +175,7 @@ public final class Admission {
   private double windowFor(Send send) {
     double share = EQUAL_PART / members + EARNED_PART * own / Math.max(1, recent);
     double window = told * share * patienceOf(send);
+    window = hasOvershot() ? Math.min(window, ceiling) : window;
     return send.priority() == Priority.URGENT ? Math.max(window, Limit.LEAST_WEIGHT) : window;
   }
 

@@ -67,6 +67,7 @@ public final class Pending {
   private final ArrayDeque<Ordered> ordered = new ArrayDeque<>(2);
   private int weight;
   private int unorderedWeight;
+  private long orderedWeight;
   private int messages;
   private boolean impersonated;
   private long calledUs = NEVER;
@@ -185,6 +186,7 @@ public final class Pending {
       admission.onNumbered(entry.priority(), entry.weight(), station.nowUs() - first.sentUs);
     }
     unorderedWeight -= entry.weight();
+    orderedWeight += entry.weight();
     earnedThen = Math.min(EARNED_WINDOW, earned() + entry.weight());
     carriedThen = log.carried();
     if (entry.isMarker()) {
@@ -265,6 +267,12 @@ public final class Pending {
 
   boolean wasImpersonated() {
     return impersonated;
+  }
+
+  /** O8: the view has been delivered up to its cut. */
+  void onCut() {
+    long sinceUs = lanes.values().stream().mapToLong(Lane::sinceUs).min().orElse(NEVER);
+    admission.onViewEnded(orderedWeight, unorderedWeight, sinceUs);
   }
 
   /** V23: a call for newcomers has come. */

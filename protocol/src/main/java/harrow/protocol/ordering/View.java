@@ -411,6 +411,7 @@ public final class View {
 
   /** Takes over what the view before this one has learned of the network. */
   public void follow(View old) {
+    old.pending.onCut();
     flow.begin(old.flow, stability.follow(old.stability, roster.placesOf(old.roster.members())));
   }
 

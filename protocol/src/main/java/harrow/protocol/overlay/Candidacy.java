@@ -1,5 +1,7 @@
 package harrow.protocol.overlay;
 
+import static java.util.Objects.requireNonNullElse;
+
 import harrow.protocol.frame.TreeFrame.Lead;
 import harrow.protocol.roster.Rank;
 import harrow.protocol.roster.UplinkClass;
@@ -8,6 +10,7 @@ import harrow.protocol.station.Starvation;
 import harrow.protocol.station.Station;
 import java.util.Comparator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rank for which a member stands if it has no label, and joined under pressure (T1). It is slow
@@ -18,9 +21,16 @@ public final class Candidacy {
   /** The worst of so many names nearly always ranks below every real site. */
   private static final int NAMES_TRIED = 256;
 
+  /** Of so many, one nearly always ranks above a hundred real sites. */
+  private static final int NAMES_TRIED_BY_ROOT = 2048;
+
   private final Station station;
   private final Tree tree;
   private boolean provisional;
+
+  // What it gave as its site in its last answer, and what that was called then.
+  private @Nullable String listedSite;
+  private @Nullable String foundSite;
 
   public Candidacy(Station station, Tree tree) {
     this.station = station;
@@ -38,19 +48,38 @@ public final class Candidacy {
   }
 
   /**
-   * How to be listed in the next view. One that would displace the root stands aside: it gives its
-   * site another name, which ranks last. Its neighbours choose the same.
+   * How to be listed in the next view. A root that moved only because a site has a new name would
+   * cost a second view, for which no deadline has time. So one that would displace the root stands
+   * aside: it gives its site an alias that ranks last, and its neighbours choose the same. A root
+   * that would fall takes an alias that ranks as it did.
    */
   public Contact listedAs(Contact contact, UplinkClass uplink) {
-    if (!provisional || !wouldDisplace(rankOf(contact, uplink))) {
-      return contact;
+    long rank = rankOf(contact, uplink);
+    Contact former = contact.inSite(requireNonNullElse(listedSite, contact.site()));
+    boolean renamed = !former.equals(contact);
+    Contact listed = contact;
+    if ((provisional || renamed) && wouldDisplace(rank)) {
+      // A better class of uplink is meant to move the root.
+      Contact aside = worstAlias(contact, uplink, NAMES_TRIED, Long.MAX_VALUE);
+      listed = wouldDisplace(rankOf(aside, uplink)) ? contact : aside;
+    } else if (renamed && tree.isRoot() && rankOf(former, uplink) < rank) {
+      listed =
+          contact.site().equals(foundSite)
+              ? former
+              : worstAlias(contact, uplink, NAMES_TRIED_BY_ROOT, rankOf(former, uplink));
     }
+    listedSite = listed.site();
+    foundSite = contact.site();
+    return listed;
+  }
+
+  /** The worst of so many that ranks no worse than that, or else the contact itself. */
+  private Contact worstAlias(Contact contact, UplinkClass uplink, int tries, long worstRank) {
     long site = Rank.ofNode(contact.site());
-    return IntStream.range(0, NAMES_TRIED)
+    return IntStream.range(0, tries)
         .mapToObj(i -> contact.inSite("~" + Long.toString(site + i, Character.MAX_RADIX)))
-        .max(Comparator.comparingLong(aside -> rankOf(aside, uplink)))
-        // A better class of uplink is meant to move the root.
-        .filter(aside -> !wouldDisplace(rankOf(aside, uplink)))
+        .filter(alias -> rankOf(alias, uplink) <= worstRank)
+        .max(Comparator.comparingLong(alias -> rankOf(alias, uplink)))
         .orElse(contact);
   }
 

@@ -7,17 +7,18 @@ import static harrow.protocol.station.Agenda.NEVER;
 import harrow.protocol.station.Promised;
 
 /** The least that a delay has lately been, which is what it is without queues. */
-final class WindowedMin {
+public final class WindowedMin {
   /** Half of the window. It outlasts the queues that a split or a heal causes. */
   private static final long BUCKET_US = Promised.HEAL_US;
 
   /** A quiet path's bucket stays open until it has this many, or its least would mean little. */
   private static final int BUCKET_SAMPLES = 4;
 
+  private final int bucketSamples;
   private long olderUs = NEVER;
   private long newerUs = NEVER;
   private long openedUs = LONG_AGO;
-  private int samples = BUCKET_SAMPLES;
+  private int samples;
 
   /** The least before a steep fall that nothing has borne out yet, and the samples since. */
   private long formerUs = NEVER;
@@ -25,9 +26,19 @@ final class WindowedMin {
   private long fellUs;
   private int samplesAsBefore;
 
-  void add(long nowUs, long delayUs) {
+  WindowedMin() {
+    this(BUCKET_SAMPLES);
+  }
+
+  /** One whose buckets stay open until they have that many samples. */
+  public WindowedMin(int bucketSamples) {
+    this.bucketSamples = bucketSamples;
+    samples = bucketSamples;
+  }
+
+  public void add(long nowUs, long delayUs) {
     reviewFall(nowUs, delayUs);
-    if (nowUs - openedUs > BUCKET_US && samples >= BUCKET_SAMPLES) {
+    if (nowUs - openedUs > BUCKET_US && samples >= bucketSamples) {
       olderUs = newerUs;
       newerUs = NEVER;
       openedUs = nowUs;
@@ -70,7 +81,7 @@ final class WindowedMin {
     formerUs = NEVER;
   }
 
-  long us() {
+  public long us() {
     return Math.min(olderUs, newerUs);
   }
 }

@@ -22,8 +22,6 @@ final class Field extends Network {
   static final String GROUP = "ops";
   static final long MINUTE = 60 * SECOND;
 
-  private static final long NEAR_US = 200;
-
   final Entropy entropy;
   final CertificateAuthority authority;
   final List<Machine> machines = new ArrayList<>();
@@ -33,6 +31,9 @@ final class Field extends Network {
 
   /** Whether the local networks carry broadcasts. Some do not, so nothing else may need them. */
   boolean broadcasts;
+
+  /** One way within a site. */
+  long nearUs = 200;
 
   /** One way between sites. */
   long farUs = 40 * MS;
@@ -81,7 +82,11 @@ final class Field extends Network {
 
   @Override
   protected long distanceUs(Computer from, Computer to) {
-    return from.site.equals(to.site) ? NEAR_US : farUs;
+    return (from.site.equals(to.site) ? nearUs : farUs) + extraUs(from) + extraUs(to);
+  }
+
+  private static long extraUs(Computer computer) {
+    return computer instanceof Machine machine ? machine.extraUs : 0;
   }
 
   /** The one TCP port that every firewall lets through, if it has begun to block UDP. */

@@ -43,6 +43,12 @@ final class Machine extends Node {
   /** Whether its node may send over TCP. See {@link Field#onlyTcpPort}. */
   boolean tcp;
 
+  /** Whether its node is told its site. */
+  boolean labelled = true;
+
+  /** Every way to and from it is this much longer. */
+  long extraUs;
+
   Identity identity;
   int viewsInstalled;
   int sendsNotStable;
@@ -67,7 +73,8 @@ final class Machine extends Node {
     List<Address> seeds =
         Stream.of(peers).map(peer -> isHousemate(peer) ? peer.loopback() : peer.address()).toList();
     var settings =
-        new Engine.Settings(identity, Address.v4(0, 7400), site, seeds, List.of(), unresolved);
+        new Engine.Settings(
+            identity, Address.v4(0, 7400), labelled ? site : "", seeds, List.of(), unresolved);
     boot(settings.asRelay(relay).asMetered(metered), Entropy.seeded(field.entropy.nextLong()));
     wakeIn(0);
     return this;

@@ -12,6 +12,9 @@ import java.util.function.LongConsumer;
 
 /** A node on which each delivery takes time, during which its inputs wait as in its sockets. */
 final class SlowMachine extends Node {
+  /** After each cycle other programs have its processor for this long. */
+  long awayUs;
+
   private final long deliveryUs;
   private final Queue<LongConsumer> inputs = new ArrayDeque<>();
   private long busyUntilUs;
@@ -36,7 +39,10 @@ final class SlowMachine extends Node {
     if (nowUs < busyUntilUs) {
       return busyUntilUs;
     }
-    busyUntilUs = nowUs;
+    busyUntilUs = nowUs + awayUs;
+    if (awayUs > 0) {
+      engine().heldUp(nowUs, awayUs);
+    }
     while (!inputs.isEmpty()) {
       inputs.remove().accept(nowUs);
     }

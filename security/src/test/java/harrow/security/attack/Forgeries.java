@@ -15,6 +15,7 @@ import harrow.protocol.frame.NodeFrame.Claim;
 import harrow.protocol.frame.NodeFrame.Compare;
 import harrow.protocol.frame.NodeFrame.InReach;
 import harrow.protocol.frame.NodeFrame.Introduction;
+import harrow.protocol.frame.NodeFrame.Nearness;
 import harrow.protocol.frame.NodeFrame.OutageNews;
 import harrow.protocol.frame.NodeFrame.Preamble;
 import harrow.protocol.frame.NodeFrame.Referral;
@@ -116,6 +117,7 @@ final class Forgeries {
             new Sentry(itself),
             new WatchSites(List.of(itself)),
             new InReach(itself.name(), List.of(siege.root().name())),
+            new Nearness(Nearness.Vote.GUESSED_WRONG),
             new SiteName(1, true, "!"),
             new UplinkNews(1, 0, 0),
             new OutageNews(1_000_000, 0),

@@ -1,0 +1,126 @@
+package harrow.protocol.ordering;
+
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.crypto.CertificateAuthority;
+import harrow.crypto.Entropy;
+import harrow.protocol.Engine;
+import harrow.protocol.api.Address;
+import harrow.protocol.api.Event;
+import harrow.protocol.api.Payload;
+import harrow.protocol.api.Result;
+import harrow.protocol.api.Send;
+import harrow.protocol.network.Network;
+import harrow.testing.Draw;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/**
+ * B541, B542: one member gets its processor only now and then, or has a thin uplink, while another
+ * restarts every four seconds. Clients send again what ends unknown or refused.
+ */
+class StarvedMemberTest {
+  private static final List<String> GROUPS = List.of("a", "b", "c", "d", "e", "f");
+  private static final int SECONDS = 30;
+
+  private final Network network = new Network(1, Network.Weather.calm(25 * MS));
+  private final Random random = new Random(1);
+  private final List<SlowMachine> senders = new ArrayList<>();
+  private SlowMachine visitor;
+
+  /** Of the last machine to start, which is the visitor. */
+  private Engine.Settings settings;
+
+  private int tokens;
+  private int offered;
+  private int confirmed;
+  private int unknown;
+  private int evictions;
+
+  @Test
+  void itIsSentAsMuchAsItCanTakeInATurn() {
+    form();
+    senders.getLast().awayUs = 400 * MS;
+    offer(400);
+    for (int second = 0; second < 10; second++) {
+      network.run(SECOND);
+      senders.forEach(this::takeOutcomes);
+    }
+
+    assertThat(evictions).isZero();
+    assertThat(confirmed).isGreaterThan(offered * 9 / 10);
+  }
+
+  @Test
+  void whatAViewCannotNumberIsNotSealedAgainAndAgain() {
+    form();
+    senders.getLast().uplinkRate = 16_000;
+    senders.getLast().uplinkQueueUs = 250 * MS;
+    offer(400);
+
+    assertThat(confirmed).isGreaterThan(offered * 2 / 3);
+    assertThat(unknown).isLessThan(confirmed * 2 / 3);
+  }
+
+  private void form() {
+    Entropy entropy = Entropy.seeded(Draw.seed(1));
+    CertificateAuthority authority = CertificateAuthority.create(entropy);
+    for (String name : List.of("ana", "bo", "cy", "slow", "visitor")) {
+      settings =
+          new Engine.Settings(
+              authority.issue(name, GROUPS, entropy),
+              Address.v4(10 << 24 | (senders.size() + 1), 7400),
+              name,
+              senders.stream().map(SlowMachine::address).toList(),
+              List.of());
+      SlowMachine machine = new SlowMachine(network, settings, entropy, 0);
+      GROUPS.forEach(group -> machine.engine().join(0, group));
+      senders.add(machine);
+    }
+    network.run(15 * SECOND);
+    senders.forEach(SlowMachine::forgetEvents);
+    visitor = senders.removeLast();
+  }
+
+  private void offer(int perSecond) {
+    for (int step = 0; step < 20 * SECONDS; step++) {
+      if (step % 80 == 40) {
+        visitor.kill();
+      } else if (step % 80 == 79) {
+        visitor.boot(settings, Entropy.seeded(Draw.seed(step)));
+        GROUPS.forEach(group -> visitor.engine().join(network.nowUs(), group));
+      }
+      for (int i = 0; i < perSecond / 20; i++) {
+        offered++;
+        send(senders.get(offered % senders.size()), GROUPS.get(random.nextInt(GROUPS.size())));
+      }
+      network.run(50 * MS);
+      senders.forEach(this::takeOutcomes);
+      visitor.forgetEvents();
+    }
+  }
+
+  private void takeOutcomes(SlowMachine sender) {
+    for (Event.Outcome outcome : sender.all(Event.Outcome.class)) {
+      if (outcome.result() instanceof Result.Stable || outcome.result() instanceof Result.Partial) {
+        confirmed++;
+      } else {
+        unknown += outcome.result() instanceof Result.Unknown ? 1 : 0;
+        send(sender, outcome.group());
+      }
+    }
+    for (Event.View view : sender.all(Event.View.class)) {
+      evictions += view.members().stream().anyMatch(member -> member.startsWith("slow")) ? 0 : 1;
+    }
+    sender.forgetEvents();
+  }
+
+  private void send(SlowMachine sender, String group) {
+    Send send = new Send(++tokens, 1, new Payload(new byte[200], false), 30_000, 0);
+    sender.whenFree(nowUs -> sender.engine().send(nowUs, group, send));
+  }
+}
