@@ -11,7 +11,6 @@ import harrow.protocol.overlay.Tree;
 import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.station.Station;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -67,11 +66,7 @@ public final class RegisterExchange {
 
   private final SharedViews shared = new SharedViews();
 
-  /**
-   * Neighbours that went before they had named all who belong, and how many they had said there
-   * were (G13). Only enrolled devices can be neighbours.
-   */
-  private final Map<String, Integer> unfinished = new HashMap<>();
+  private final Unfinished unfinished;
 
   // The view that was installed last, and what its clients have been told of who is missing.
   private Roster announced = Roster.EMPTY;
@@ -88,6 +83,7 @@ public final class RegisterExchange {
     crossCheck = registrar.crossCheck(group);
     corroboration = new Corroboration(station, register, registrar.pacer);
     disputes = registrar.disputes(group);
+    unfinished = registrar.unfinished(group);
     register.listen(this::onChanged);
   }
 
@@ -107,6 +103,7 @@ public final class RegisterExchange {
   /** The membership is over. */
   public void close() {
     register.listen(null);
+    neighbours.values().forEach(this::noteIfUnfinished);
     crossCheck.onView(Roster.EMPTY);
   }
 
@@ -131,8 +128,7 @@ public final class RegisterExchange {
     crossCheck.onView(decided);
     corroboration.onView(view, decided, movers);
     disputes.onListed(decided);
-    // One that is in the view tells the rest by way of its new neighbours.
-    unfinished.keySet().removeIf(name -> decided.indexOf(name) >= 0);
+    unfinished.onView(decided);
     register.witnessLost(
         unwitnessed.stream().filter(each -> decided.indexOf(each.name()) < 0).toList());
     unwitnessed = register.witness(decided.members());
@@ -171,9 +167,13 @@ public final class RegisterExchange {
     corroboration.forget(link);
     if (neighbours.remove(link) instanceof Neighbour lost) {
       lost.salvage();
-      if (lost.unfinishedCount() > absent.belonging()) {
-        unfinished.put(link.name(), lost.unfinishedCount());
-      }
+      noteIfUnfinished(lost);
+    }
+  }
+
+  private void noteIfUnfinished(Neighbour lost) {
+    if (lost.unfinishedCount() > absent.belonging()) {
+      unfinished.add(lost.link.name(), lost.unfinishedCount());
     }
   }
 
@@ -216,12 +216,8 @@ public final class RegisterExchange {
 
   /** Whether more may belong than any member of the view can name. */
   private boolean hasSignOfMore(Register.Absent list, Roster view) {
-    unfinished
-        .entrySet()
-        .removeIf(each -> each.getValue() <= list.belonging() || !register.knows(each.getKey()));
-    return registrar.otherVersions.mayBelongTo(register)
-        || (!unfinished.isEmpty()
-            && unfinished.keySet().stream().anyMatch(name -> view.indexOf(name) < 0));
+    return unfinished.exceed(list.belonging(), view)
+        || registrar.otherVersions.mayBelongTo(register);
   }
 
   private boolean exchangeIfDue(boolean isCalm) {

@@ -33,8 +33,9 @@ public final class Registrar implements Service {
   private static final String SIGHTED = "sighted";
   private static final String OWED = "owed";
   private static final String ENDED = "ended";
+  private static final String UNFINISHED = "unfinished";
   private static final String OTHER_VERSIONS = "other-versions";
-  private static final List<String> OF_A_GROUP = List.of(SIGNED, SIGHTED, OWED, ENDED);
+  private static final List<String> OF_A_GROUP = List.of(SIGNED, SIGHTED, OWED, ENDED, UNFINISHED);
 
   /** One group's register, and the version of it that the disk has been given. */
   private final class Kept {
@@ -42,16 +43,19 @@ public final class Registrar implements Service {
     final OwnRegistration own;
     final Disputes disputes;
     final CrossCheck crossCheck;
+    final Unfinished unfinished;
     final LastMembership last = new LastMembership(station.agenda);
     long savedVersion;
     List<byte[]> savedOwed = List.of();
     List<byte[]> savedEnd = List.of();
+    List<byte[]> savedUnfinished = List.of();
 
     Kept(String group) {
       register = new Register(station, group);
       disputes = new Disputes(station, links, register);
       crossCheck = new CrossCheck(station, links, Registrar.this, register);
       own = new OwnRegistration(station, register);
+      unfinished = new Unfinished(register);
     }
   }
 
@@ -107,6 +111,7 @@ public final class Registrar implements Service {
     }
     restore(table(ENDED, group), kept.last::restore);
     restore(table(OWED, group), kept.own::restore);
+    restore(table(UNFINISHED, group), kept.unfinished::restore);
     if (kept.register.registrations().size() > 1) {
       kept.crossCheck.onRestored();
     }
@@ -145,6 +150,10 @@ public final class Registrar implements Service {
   /** Whether this device was in that group before its node last started. */
   public boolean wasInEarlierRun(String group) {
     return byGroup.get(group) instanceof Kept kept && kept.last.precedesThisRun();
+  }
+
+  Unfinished unfinished(String group) {
+    return use(group).unfinished;
   }
 
   Disputes disputes(String group) {
@@ -258,12 +267,15 @@ public final class Registrar implements Service {
     for (Kept kept : byGroup.values()) {
       Register register = kept.register;
       if (!kept.savedOwed.equals(kept.own.records())
-          || !kept.savedEnd.equals(kept.last.records())) {
+          || !kept.savedEnd.equals(kept.last.records())
+          || !kept.savedUnfinished.equals(kept.unfinished.records())) {
+        kept.savedUnfinished = kept.unfinished.records();
         kept.savedOwed = kept.own.records();
         kept.savedEnd = kept.last.records();
         changed = true;
         tables.put(table(OWED, register.group), kept.savedOwed);
         tables.put(table(ENDED, register.group), kept.savedEnd);
+        tables.put(table(UNFINISHED, register.group), kept.savedUnfinished);
       }
       if (kept.savedVersion != register.version()) {
         kept.savedVersion = register.version();

@@ -58,7 +58,14 @@ class OutlastingTest {
     mesh.runFor(afterMs * MS);
     hosts.removeFirst().freeze(true);
     settle();
+    assertNoShortListIsComplete(lost);
 
+    hosts.forEach(host -> host.restart(host.disk()).join(GROUP));
+    settle();
+    assertNoShortListIsComplete(lost);
+  }
+
+  private void assertNoShortListIsComplete(List<String> lost) {
     assertThat(hosts)
         .map(OutlastingTest::absenceAt)
         .allMatch(list -> !list.complete() || list.missing().containsAll(lost));
