@@ -119,6 +119,11 @@ public final class Credential {
     return Names.coverAll(grants, other.grants);
   }
 
+  /** Credentials of one name and block are revoked together. A replacement has a higher one. */
+  public int block() {
+    return generation / BLOCK;
+  }
+
   /** Whether it comes after that generation, and no revocation can void one without the other. */
   public boolean follows(int earlier) {
     return generation > earlier && generation / BLOCK == earlier / BLOCK;

@@ -137,15 +137,15 @@ final class KeptSends {
         }
       }
 
-      /** Any outcome but a refusal says that it is on the disk, so it waits for that. */
       @Override
-      public boolean insists() {
-        return !ticket.cancel();
+      public void onStoredLate(LivePost live) {
+        MessageId id = live.id(author);
+        desk.jobs.tell(group, replica -> replica.kept().onOutcome(id));
       }
 
       @Override
       public boolean abandon(boolean started) {
-        return true;
+        return ticket.cancel();
       }
     };
   }

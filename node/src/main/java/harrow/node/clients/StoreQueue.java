@@ -40,13 +40,8 @@ final class StoreQueue {
     /** What must happen before it can start, in words, or null if nothing must. */
     @Nullable String obstacle();
 
-    /**
-     * Its time is up, and it has started. Returns whether it must have the disk's answer all the
-     * same.
-     */
-    default boolean insists() {
-      return false;
-    }
+    /** It is on the disk, and its client had stopped waiting. */
+    default void onStoredLate(T value) {}
 
     /** Hands it to the store. */
     void start(Consumer<Store.Answer<T>> done);
@@ -160,6 +155,7 @@ final class StoreQueue {
   private <T> void onAnswer(Entry entry, Write<T> write, Store.Answer<T> answer) {
     if (!atDisk.remove(entry)) {
       desk.countOverdue(-1);
+      answer.match(write::onStoredLate, _ -> {});
       desk.jobs.tell(group, Replica::announce);
       return;
     }
@@ -209,9 +205,7 @@ final class StoreQueue {
       SequencedSet<Entry> stage, Predicate<Entry> which, Function<Entry, String> reason) {
     for (Entry entry : stage.stream().filter(which).toList()) {
       boolean started = atDisk.contains(entry);
-      if (started && entry.write != null && entry.write.insists()) {
-        entry.expiresUs = NEVER;
-      } else if (stage.remove(entry)) {
+      if (stage.remove(entry)) {
         if (started) {
           desk.countOverdue(1);
         }

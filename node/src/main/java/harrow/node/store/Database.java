@@ -60,6 +60,10 @@ final class Database {
     exists = !Files.notExists(file);
   }
 
+  String boot() {
+    return time.boot();
+  }
+
   Path file() {
     return file;
   }

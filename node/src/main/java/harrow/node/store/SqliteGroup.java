@@ -335,6 +335,11 @@ final class SqliteGroup implements GroupStorage {
   }
 
   @Override
+  public long boot() {
+    return database.boot().isEmpty() ? 0 : sealer.idOf("boot", database.boot().getBytes(UTF_8));
+  }
+
+  @Override
   public List<Long> notes(int kind) {
     return database.list(
         "SELECT id FROM notes WHERE grp = ? AND kind = ? ORDER BY rowid",

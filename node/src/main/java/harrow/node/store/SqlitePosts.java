@@ -63,9 +63,16 @@ final class SqlitePosts implements PostStorage {
   }
 
   @Override
-  public void removeFeed(long feed) {
-    database.update(
-        "DELETE FROM posts INDEXED BY posts_by_feed WHERE feed = ? AND grp = ?", feed, group);
+  public boolean removeSome(long feed, int most) {
+    List<Long> some =
+        database.list(
+            "SELECT rowid FROM posts INDEXED BY posts_by_feed WHERE feed = ? AND grp = ? LIMIT ?",
+            row -> row.getLong(1),
+            feed,
+            group,
+            most);
+    some.forEach(rowid -> database.update("DELETE FROM posts WHERE rowid = ?", rowid));
+    return !some.isEmpty();
   }
 
   @Override

@@ -243,17 +243,18 @@ class HungDiskTest {
   }
 
   @Test
-  void aKeptSendHasNoOutcomeButARefusalUntilItIsOnTheDisk() {
+  void aKeptSendThatTheDiskHasBegunIsUnknownAndIsNotSaidToBeSaved() {
     for (String ref : List.of("syncing", "queued")) {
       pair.runFor(2 * SECOND);
       ask(new KeptRequest.Keep(new Request.Send(GROUP, ref, text("v"), 1000, 0), 60, "", null));
     }
     pair.runFor(9 * SECOND);
-    assertThat(told()).containsExactlyInAnyOrder("watch failed", "queued Refused");
+    assertThat(told())
+        .containsExactlyInAnyOrder("watch failed", "syncing Unknown", "queued Refused");
 
     hangs = false;
     pair.runFor(SECOND);
-    assertThat(told()).containsSubsequence("syncing Saved", "syncing Stable");
+    assertThat(told()).doesNotContain("syncing Saved", "syncing Stable");
     assertThat(pair.ana.stores().getFirst().keptMessages()).isOne();
   }
 

@@ -123,6 +123,20 @@ class StoreFleetTest {
     assertThat(followed(0)).containsExactly("order");
   }
 
+  @Test
+  void aKeptSendThatAHungDiskHasBegunIsAnsweredAndSpreadsLater() {
+    Client author = join(0, 1).getLast();
+    keep(author, "first", DAY_S);
+    disk(1).answersNothing = true;
+    var send = new Request.Send(GROUP, "r", new Payload(new byte[] {'2'}, true), 1000, 0);
+    author.ask(new Request.ForStore(new KeptRequest.Keep(send, DAY_S, "", null)));
+    pass(7);
+    assertThat(author.all(Notice.Outcome.class)).hasSize(2);
+    disk(1).answersNothing = false;
+    pass(3);
+    assertThat(followed(0)).containsExactly("first", "2");
+  }
+
   private InlineStore disk(int rank) {
     return disks.get(nodes.get(rank));
   }

@@ -7,7 +7,6 @@ import harrow.protocol.kept.LivePost;
 import harrow.protocol.kept.MessageId;
 import harrow.protocol.store.RecentlyLive;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Who counts as holding a kept message, and who is still owed it (H2, H7). */
@@ -57,9 +56,34 @@ class HoldersTest extends KeptCamp {
     assertThat(held(cy)).containsExactly("first");
   }
 
-  private static void revoke(Node device, Node... informed) {
-    device.kill();
-    var revoked = Map.of(device.identity.name(), device.identity.credential().generation());
-    List.of(informed).forEach(node -> node.replicas.transact(() -> node.replicas.revoke(revoked)));
+  @Test
+  void aRevokedAuthorsWithheldMessageIsAGapForThoseWhoLackIt() {
+    deliver(bo, send(bo, "order"), ana);
+    revoke(bo, ana, cy);
+    meet(List.of(ana, cy), List.of());
+    camp.link(ana, cy);
+    camp.settle();
+
+    assertThat(told(cy)).containsExactly("gap [bo]");
+    assertThat(told(ana)).containsExactly("order");
+  }
+
+  @Test
+  void aMessageIsNotOwedToItsOwnAuthor() {
+    LivePost live = send(ana, "order");
+    deliver(ana, live, bo);
+    assertThat(tally(bo, live.id("ana")).waiting()).containsExactly("cy");
+  }
+
+  @Test
+  void aVisitorMayHaveWhatIsSentInItsViewButIsNeitherOwedItNorItsHolder() {
+    meet(List.of(ana, bo), List.of(cy), List.of());
+    MessageId id = send(ana, "order").id("ana");
+    camp.link(ana, cy);
+    camp.settle();
+
+    assertThat(told(cy)).containsExactly("order");
+    assertThat(tally(ana, id).waiting()).containsExactly("bo");
+    assertThat(ana.summary.soleHolder()).isTrue();
   }
 }

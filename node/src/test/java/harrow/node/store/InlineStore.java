@@ -29,6 +29,10 @@ public final class InlineStore implements Store, AutoCloseable {
 
   public Fault fault = Fault.NONE;
   public boolean hangs;
+
+  /** It hangs as in a sync, when the work can no longer be cancelled. */
+  public boolean answersNothing;
+
   public final Replicas replicas;
 
   /** When the store wants its next poll, even if it has no job. */
@@ -125,7 +129,7 @@ public final class InlineStore implements Store, AutoCloseable {
     jobs.clear();
     Job.runAll(replicas, batch, answers::add);
     dueUs = replicas.advance();
-    while (!answers.isEmpty()) {
+    while (!answersNothing && !answers.isEmpty()) {
       answers.remove().accept(outputs);
     }
   }

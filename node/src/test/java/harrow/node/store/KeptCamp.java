@@ -58,11 +58,12 @@ abstract class KeptCamp {
     camp.close();
   }
 
-  /**
-   * All of them learn of a view in which the first belong, and the others have left or never
-   * joined.
-   */
+  /** All of them learn of a view in which the first belong, and the others have left. */
   void meet(List<Node> belonging, List<Node> passing) {
+    meet(belonging, passing, passing);
+  }
+
+  void meet(List<Node> belonging, List<Node> passing, List<Node> leavers) {
     camp.nextView();
     Map<String, Integer> generations = new HashMap<>();
     belonging.forEach(node -> generations.put(node.identity.name(), generationOf(node)));
@@ -73,7 +74,7 @@ abstract class KeptCamp {
       present.put(credential.name(), new Belonging.Present(generationOf(node), "", credential));
     }
     Set<String> left =
-        passing.stream().map(node -> node.identity.name()).collect(Collectors.toSet());
+        leavers.stream().map(node -> node.identity.name()).collect(Collectors.toSet());
     all.forEach(node ->
         node.tell(
             replica -> replica.kept().onBelonging(new Belonging(generations, left, present))));
@@ -167,5 +168,11 @@ abstract class KeptCamp {
   void skip(long seconds) {
     camp.nowUs += seconds * SECOND;
     camp.settle();
+  }
+
+  static void revoke(Node device, Node... informed) {
+    device.kill();
+    var revoked = Map.of(device.identity.name(), device.identity.credential().generation());
+    List.of(informed).forEach(node -> node.replicas.transact(() -> node.replicas.revoke(revoked)));
   }
 }

@@ -1,5 +1,6 @@
 package harrow.node.store;
 
+import static harrow.protocol.station.Agenda.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,8 +12,11 @@ import harrow.protocol.kept.Cursor;
 import harrow.protocol.kept.LivePost;
 import harrow.protocol.kept.MessageId;
 import harrow.protocol.store.Limits;
+import harrow.protocol.store.PostWriter;
+import harrow.protocol.store.RecentlyLive;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -240,5 +244,73 @@ class KeptDiskTest extends KeptCamp {
         Statement statement = file.createStatement()) {
       statement.execute(sql);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"kind = 1", "kind = 2"})
+  void aDamagedFeedOrListCostsItsOnlyHolderNoMessage(String note) throws Exception {
+    List<String> orders = sendMany(ana, "order ", 5);
+    camp.settle();
+    ana.kill();
+    execute(
+        ana,
+        "UPDATE notes SET sealed = x'00' WHERE rowid = (SELECT min(rowid) FROM notes WHERE "
+            + note
+            + ")");
+    restart(ana);
+    camp.link(ana, bo);
+    camp.settle();
+
+    assertThat(told(bo)).isEqualTo(orders);
+  }
+
+  @Test
+  void whatHasExpiredIsAGapEvenBeforeItIsDeleted() {
+    deliver(ana, send(ana, "brief", 60, ""), bo);
+    deliver(ana, send(ana, "lasting"), bo);
+    camp.nowUs += 61 * SECOND;
+
+    assertThat(held(bo)).containsExactly("lasting");
+    assertThat(words(after(bo, Cursor.START))).containsExactly("gap [ana]", "lasting");
+  }
+
+  @Test
+  void anUnsentFileIsErasedInSmallStepsAndReadingDoesNotNeedThat() throws Exception {
+    send(ana, "order");
+    ana.tell(replica ->
+        replica
+            .kept()
+            .writer()
+            .upload(new PostWriter.Upload(1, "u"), 0, new byte[2 << 20], HOUR_S));
+    ana.kill();
+    restart(ana);
+    assertThat(held(ana)).containsExactly("order");
+    assertThat(rowsOf(ana)).isEqualTo(129);
+    camp.runFor(camp.stepUs);
+    assertThat(rowsOf(ana)).isEqualTo(97);
+    camp.settle();
+    assertThat(rowsOf(ana)).isOne();
+  }
+
+  private static long rowsOf(Node node) {
+    return node.storage.database.number("SELECT count(*) FROM posts").orElseThrow();
+  }
+
+  @Test
+  void whatCameLiveWhileTheStoreWasDamagedIsFetchedInTheSameView() throws IOException {
+    deliver(ana, send(ana, "before"), bo);
+    bo.kill();
+    Files.write(bo.file(), new byte[4096], StandardOpenOption.WRITE);
+    restart(bo);
+    camp.link(ana, bo);
+    LivePost live = send(ana, "meanwhile");
+    for (Node node : List.of(ana, bo)) {
+      node.tell(replica ->
+          replica.kept().onLive(ana.identity.credential(), live, new RecentlyLive.Place(7, 1)));
+    }
+    Files.move(bo.home, bo.home.resolveSibling("damaged"));
+    camp.runFor(30 * SECOND);
+
+    assertThat(held(bo)).containsExactly("before", "meanwhile");
   }
 }

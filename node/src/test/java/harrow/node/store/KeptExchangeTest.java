@@ -180,7 +180,7 @@ class KeptExchangeTest extends KeptCamp {
     camp.settle();
 
     assertThat(seen).isNotEmpty().doesNotContain("secret");
-    assertThat(told(bo)).containsExactly("secret");
+    assertThat(told(bo)).containsExactlyInAnyOrder("secret", "gap [cy]");
     assertThat(after(ana, null).entries())
         .map(entry -> ((PostReader.Message) entry).proved())
         .containsExactly(false, true);

@@ -122,4 +122,25 @@ class RevokedAuthorTest {
           Map.of(device.identity.name(), device.identity.credential().generation()));
     }
   }
+
+  @Test
+  void whatItWritesAfterTheRevocationCostsANodeThatKnewNoValue() {
+    Node hq = camp.node("hq");
+    Node convoy = camp.node("convoy");
+    Node thief = camp.node("thief");
+    revoke(thief, hq);
+    hq.put("road", "closed");
+    camp.settle();
+    thief.start();
+    thief.put("road", "open");
+    camp.link(thief, convoy);
+    camp.settle();
+    revoke(thief, convoy);
+    hq.reboot();
+    revoke(thief, hq);
+    camp.link(convoy, hq);
+    camp.settle();
+
+    assertThat(List.of(hq.values(), convoy.values())).containsOnly(Map.of("road", "closed"));
+  }
 }

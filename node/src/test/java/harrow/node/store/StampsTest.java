@@ -142,4 +142,76 @@ class StampsTest {
     camp.settle();
     assertThat(List.of(ana.values(), bo.values())).containsOnly(Map.of());
   }
+
+  @Test
+  void aFastClockThatCameBySpoilsNoLaterOrderAcrossARestartOrAReboot() {
+    Node ana = camp.node("ana");
+    Node bo = camp.node("bo");
+    camp.link(ana, bo);
+    ana.put("k", "first");
+    camp.settle();
+    Node fast = camp.node("fast", 3600 * SECOND);
+    camp.link(ana, fast, bo);
+    camp.settle();
+    fast.kill();
+
+    for (Runnable comeBack : List.<Runnable>of(bo::start, bo::reboot)) {
+      for (int offS : List.of(60, 7200)) {
+        bo.kill();
+        camp.nowUs += offS * SECOND;
+        ana.put("k", "earlier");
+        comeBack.run();
+        assertThatALaterPutWins(bo, ana);
+      }
+    }
+  }
+
+  @Test
+  void norDoesARestartAfterTheClocksWereSetRight() {
+    Node ana = camp.node("ana", -24 * 3600 * SECOND);
+    Node bo = camp.node("bo", ana.wallErrorUs);
+    camp.link(ana, bo);
+    ana.put("k", "first");
+    camp.settle();
+    ana.wallErrorUs = 0;
+    bo.wallErrorUs = 0;
+    ana.kill();
+    ana.start();
+    ana.put("k", "earlier");
+    assertThatALaterPutWins(bo, ana);
+  }
+
+  @Test
+  void aClockThatIsSetRightWhileItsMachineIsOffDoesNotLeapTwice() {
+    Node ana = camp.node("ana", -57 * YEAR_US);
+    Node bo = camp.node("bo");
+    camp.link(ana, bo);
+    bo.put("k", "first");
+    camp.settle();
+    ana.wallErrorUs = 0;
+    ana.reboot();
+    ana.put("k", "earlier");
+    assertThatALaterPutWins(bo, ana);
+  }
+
+  private void assertThatALaterPutWins(Node writer, Node other) {
+    camp.runFor(SECOND);
+    writer.put("k", "later");
+    camp.link(writer, other);
+    camp.settle();
+    assertThat(List.of(writer.values(), other.values())).containsOnly(Map.of("k", "later"));
+  }
+
+  @Test
+  void aPutWithItsKeysStampIsRefusedUnlessItIsTheSamePut() {
+    Node ana = camp.node("ana");
+    Stamp stamp = ana.put("k", "4.2").record().stamp();
+    for (var other : List.of(Camp.draft("k", "9.9"), Camp.expiring("k", "4.2", 5))) {
+      assertThatThrownBy(() -> ana.with(replica -> replica.repeat(other, 0, stamp)))
+          .hasMessage("that is not the stamp of this put");
+    }
+    assertThat(
+            ana.with(replica -> replica.repeat(Camp.draft("k", "4.2"), 0, stamp)).record().stamp())
+        .isEqualTo(stamp);
+  }
 }

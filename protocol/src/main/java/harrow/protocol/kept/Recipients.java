@@ -20,6 +20,9 @@ public final class Recipients {
   /** It must fit one reply. Names that differ only in a final number take four bytes each. */
   public static final int MAX_BYTES = 96 << 10;
 
+  /** It is set in a visitor's generation. A build that does not know it gives that one nothing. */
+  private static final int VISITOR = 1 << 30;
+
   private final NavigableMap<String, Integer> generations;
   private final byte[] encoded;
   private final Digest id;
@@ -38,9 +41,16 @@ public final class Recipients {
     id = Digest.of(Hash.of("harrow recipients", encoded));
   }
 
-  /** Those who belong, and the author, who may only be passing. */
+  /** Those who belong, the view's visitors, and the author. */
   public static Recipients of(Belonging belonging, Credential author) {
     Map<String, Integer> all = new HashMap<>(belonging.generations());
+    belonging
+        .present()
+        .forEach((name, member) -> {
+          if (!belonging.left().contains(name)) {
+            all.putIfAbsent(name, member.generation() | VISITOR);
+          }
+        });
     all.put(author.name(), author.generation());
     return new Recipients(all);
   }
@@ -69,7 +79,12 @@ public final class Recipients {
 
   /** It is -1 for a name that is not listed. */
   public int generationOf(String name) {
-    return generations.getOrDefault(name, -1);
+    return generations.get(name) instanceof Integer listed ? listed & ~VISITOR : -1;
+  }
+
+  /** Whether it is listed only for having been in the view. It may have them, and is owed none. */
+  public boolean isVisitor(String name) {
+    return (generations.getOrDefault(name, 0) & VISITOR) != 0;
   }
 
   /** The array is shared, and must not be changed. */

@@ -25,6 +25,10 @@ public final class Authors {
     revoked = generations;
   }
 
+  Map<String, Integer> revoked() {
+    return revoked;
+  }
+
   public boolean isRevoked(Credential author) {
     return isRevoked(author.name(), author.generation());
   }

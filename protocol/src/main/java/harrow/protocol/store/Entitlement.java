@@ -4,6 +4,7 @@ import harrow.protocol.api.Belonging;
 import harrow.protocol.kept.Digest;
 import harrow.protocol.kept.Recipients;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.SequencedCollection;
 import java.util.SequencedMap;
 import java.util.function.Supplier;
@@ -19,9 +20,11 @@ final class Entitlement {
 
   private record Question(Digest list, String name) {}
 
+  private record Listed(int generation, boolean isVisitor) {}
+
   private final Records records;
   private final SequencedMap<Digest, Recipients> lists = new LinkedHashMap<>();
-  private final SequencedMap<Question, Integer> answers = new LinkedHashMap<>();
+  private final SequencedMap<Question, Listed> answers = new LinkedHashMap<>();
   private final Supplier<Belonging> belonging;
 
   Entitlement(Records records, Supplier<Belonging> belonging) {
@@ -39,9 +42,10 @@ final class Entitlement {
 
   @Nullable Recipients find(Digest id) {
     Recipients list = lists.get(id);
-    if (list == null
-        && records.shelf.note(NoteKinds.RECIPIENTS, id.low()) instanceof byte[] bytes) {
-      list = Recipients.parse(bytes);
+    for (long note : list == null ? notesOf(id) : List.<Long>of()) {
+      if (list == null && records.shelf.note(NoteKinds.RECIPIENTS, note) instanceof byte[] bytes) {
+        list = Recipients.parse(bytes);
+      }
     }
     if (list == null || !list.id().equals(id)) {
       return null;
@@ -55,26 +59,38 @@ final class Entitlement {
 
   void save(Recipients list) {
     if (records.shelf.note(NoteKinds.RECIPIENTS, list.id().low()) == null) {
-      records.shelf.putNote(NoteKinds.RECIPIENTS, list.id().low(), list.encoded());
+      notesOf(list.id())
+          .forEach(note -> records.shelf.putNote(NoteKinds.RECIPIENTS, note, list.encoded()));
       answers.keySet().removeIf(question -> question.list.equals(list.id()));
     }
   }
 
   void remove(Digest id) {
     lists.remove(id);
-    records.shelf.removeNote(NoteKinds.RECIPIENTS, id.low());
+    notesOf(id).forEach(note -> records.shelf.removeNote(NoteKinds.RECIPIENTS, note));
+  }
+
+  /** Many messages depend on one list, so it is on the disk twice. */
+  private static List<Long> notesOf(Digest id) {
+    return List.of(id.low(), id.high());
   }
 
   /** Whether the list has that device, or an earlier credential of its name that still stands. */
   boolean lists(Digest id, String name, int generation) {
+    int listed = listed(id, name).generation;
+    return listed >= 0 && generation >= listed && !records.authors.isRevoked(name, listed);
+  }
+
+  private Listed listed(Digest id, String name) {
     if (answers.size() >= MAX_ANSWERS) {
       answers.clear();
     }
-    int listed =
-        answers.computeIfAbsent(
-            new Question(id, name),
-            _ -> find(id) instanceof Recipients list ? list.generationOf(name) : -1);
-    return listed >= 0 && generation >= listed && !records.authors.isRevoked(name, listed);
+    return answers.computeIfAbsent(
+        new Question(id, name),
+        _ ->
+            find(id) instanceof Recipients list
+                ? new Listed(list.generationOf(name), list.isVisitor(name))
+                : new Listed(-1, false));
   }
 
   boolean admitsAll(Digest id) {
@@ -84,13 +100,14 @@ final class Entitlement {
   /** Whether a member of the view is listed, and has not left since. */
   boolean admits(Digest id, String member) {
     return belonging().present().get(member) instanceof Belonging.Present present
-        && belonging().generations().containsKey(member)
+        && (belonging().generations().containsKey(member) || listed(id, member).isVisitor)
         && lists(id, member, present.generation());
   }
 
   /** Whether a listed device should still get the list's messages. */
   boolean isOwed(Recipients list, String name) {
     return !belonging().left().contains(name)
+        && !list.isVisitor(name)
         && !records.authors.isRevoked(name, list.generationOf(name));
   }
 }

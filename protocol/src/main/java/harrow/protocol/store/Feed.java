@@ -71,8 +71,16 @@ final class Feed {
   /** Whether it was read from a note of the store's format 2. */
   boolean isOfFormat2;
 
-  /** Whether a recipient was seen in this run to have left, or to be revoked. */
-  boolean hasLostRecipients;
+  /** Whether {@link #unshared} has been in doubt in this run, as after a recipient has left. */
+  boolean mayLackHolders;
+
+  /** Whether this run has written the second copy of its header. */
+  boolean isHeaderCopied;
+
+  /** Whether this run is its author, and whether it only says earlier messages again. */
+  boolean isOfThisRun;
+
+  boolean isReissue;
 
   Feed(String group, FeedHeader header, Credential author) {
     this.header = header;
@@ -127,7 +135,12 @@ final class Feed {
 
   /** A neighbour that may not have its messages compares only whether it knows of the feed. */
   long fingerprint(boolean withMessages) {
-    return withMessages ? id.high() ^ sum ^ mix(id.low() - expiredSeq) : id.high();
+    return withMessages ? fingerprintOfNone(expiredSeq) ^ sum : id.high();
+  }
+
+  /** That of a copy without messages, of which that one is the last to have gone. */
+  long fingerprintOfNone(long goneSeq) {
+    return id.high() ^ mix(id.low() - goneSeq);
   }
 
   /** SplitMix64's finalizer. */

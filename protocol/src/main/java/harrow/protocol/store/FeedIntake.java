@@ -69,9 +69,7 @@ final class FeedIntake {
     Recipients recipients =
         list != null && list.id().equals(id) ? list : posts.feeds.entitlement.find(id);
     feed.activeUs = posts.records.nowUs() - Feed.OFFERED_US;
-    return recipients != null
-            && !posts.records.authors.isRevoked(author)
-            && posts.feeds.add(feed, recipients, Posts.SLACK)
+    return recipients != null && posts.feeds.add(feed, recipients, Posts.SLACK)
         ? Effect.GAIN
         : refuse(feed);
   }

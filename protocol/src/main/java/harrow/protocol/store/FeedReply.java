@@ -57,6 +57,7 @@ final class FeedReply {
     }
     for (Feed feed : posts.feeds.in(query.range())) {
       if (posts.feeds.isOffered(feed, nowUs)
+          && (query.takesVoid() || !posts.feeds.isVoid(feed))
           && (reply.isFull() || !answer(feed, held.get(feed.id)))) {
         return false;
       }
@@ -66,11 +67,12 @@ final class FeedReply {
 
   private boolean answer(Feed feed, @Nullable Holding theirs) {
     boolean entitled = posts.feeds.entitlement.admits(feed.header.recipients(), asker);
-    Spans lacking = entitled && feed.count > 0 ? feed.had.copy() : new Spans();
+    Spans lacking =
+        feed.count > 0 && posts.feeds.mayGive(feed, asker) ? feed.had.copy() : new Spans();
     lacking.removeAll(theirs == null ? new Spans() : theirs.unwanted());
     lacking.removeAll(comingLive.getOrDefault(feed.id, new Spans()));
     feed.inFlight.forEach(lacking::remove);
-    long expiredSeq = entitled ? feed.expiredSeq : 0;
+    long expiredSeq = entitled ? posts.feeds.lastGone(feed) : 0;
     if (theirs == null) {
       introduce(feed);
     } else if (lacking.isEmpty() && expiredSeq <= theirs.expiredSeq() && !theirs.dormant()) {

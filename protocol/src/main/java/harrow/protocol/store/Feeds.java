@@ -4,7 +4,6 @@ import harrow.protocol.kept.Digest;
 import harrow.protocol.kept.MessageId;
 import harrow.protocol.kept.Recipients;
 import harrow.protocol.kept.Spans;
-import harrow.protocol.wire.Reader;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -23,7 +22,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Feeds {
   /** The positions of feeds, after those of the {@linkplain RecordKind records}. */
-  static final Range MESSAGES = Range.ofKind(2);
+  static final int MESSAGES_KIND = 2;
+
+  static final Range MESSAGES = Range.ofKind(MESSAGES_KIND);
 
   static final int FILES_KIND = 3;
   static final Range FILES = Range.ofKind(FILES_KIND);
@@ -44,7 +45,7 @@ final class Feeds {
 
   final Entitlement entitlement;
   private final Records records;
-  private final PostStorage rows;
+  final FeedNotes notes;
   private final Limits limits;
   private final NavigableMap<Long, Feed> byPosition = new TreeMap<>();
   private final Map<Long, Feed> byKey = new HashMap<>();
@@ -58,35 +59,14 @@ final class Feeds {
     this.records = records;
     this.entitlement = entitlement;
     this.limits = limits;
-    rows = records.shelf.posts();
+    notes = new FeedNotes(records);
     Map<Digest, Boolean> listed = new HashMap<>();
     for (long key : records.shelf.notes(NoteKinds.FEED)) {
-      Feed feed =
-          records.shelf.note(NoteKinds.FEED, key) instanceof byte[] note
-              ? Feed.read(new Reader(note), records.group, records.authors, rows.epochUs())
-              : null;
-      if (feed != null
-          && !feed.draft
+      if (notes.load(key) instanceof Feed feed
           && listed.computeIfAbsent(feed.header.recipients(), id -> entitlement.find(id) != null)) {
-        recount(feed);
         index(feed);
-      } else {
-        erase(key);
       }
     }
-  }
-
-  /** Only the rows show what such a feed has had, and only new receipts who else has it. */
-  private void recount(Feed feed) {
-    if (feed.isOfFormat2 && Feed.mayBeInvented(feed.had)) {
-      forgetUpTo(feed, Spans.MAX_SEQ);
-    }
-  }
-
-  /** What is forgotten may be taken a second time, from a holder at which it has yet to expire. */
-  private void forgetUpTo(Feed feed, long seq) {
-    feed.had.remove(1, seq);
-    feed.had.addAll(rows.numbersIn(feed.key()));
   }
 
   static boolean covers(Range range) {
@@ -119,8 +99,9 @@ final class Feeds {
         || !makeRoom(all(), slack * MAX_FEEDS)) {
       return false;
     }
-    records.saveClock();
+    records.savedClock.save();
     entitlement.save(recipients);
+    notes.revive(feed);
     index(feed);
     touch(feed);
     return true;
@@ -143,18 +124,11 @@ final class Feeds {
     shareOf(feed.author.name()).feeds.remove(feed);
     total(feed, -feed.count, -feed.bytes);
     version++;
-    erase(feed.key());
+    notes.erase(feed);
     Digest list = feed.header.recipients();
     if (all().stream().noneMatch(other -> other.header.recipients().equals(list))) {
       entitlement.remove(list);
     }
-  }
-
-  private void erase(long key) {
-    rows.removeFeed(key);
-    records.shelf.removeNote(NoteKinds.FEED, key);
-    records.shelf.removeNote(NoteKinds.RECEIPTS, key);
-    records.shelf.removeNote(NoteKinds.FORMAT_2_RECEIPTS, key);
   }
 
   /** See {@link Feed#count(long, int, int)}. */
@@ -164,7 +138,7 @@ final class Feeds {
     total(feed, sign, (long) sign * size);
     if (feed.had.ranges() > 2 * (feed.count + Spans.MAX_SPANS)) {
       // So the room on the disk bounds the ranges in memory.
-      forgetUpTo(feed, feed.had.highest(Spans.MAX_SPANS).nextPresent(0) - 1);
+      notes.forgetUpTo(feed, feed.had.highest(Spans.MAX_SPANS).nextPresent(0) - 1);
     }
     touch(feed);
   }
@@ -175,7 +149,10 @@ final class Feeds {
       return "the kept messages of %s fill their %d MiB; wait for some to expire"
           .formatted(records.group, limits.keptBytes() >> 20);
     }
-    return shareOf(author).bytes + size > slack * limits.authorKeptBytes()
+    long excess = shareOf(author).bytes + size - slack * limits.authorKeptBytes();
+    // What a lost device has left behind takes nothing from its replacement's share.
+    return excess > 0
+            && excess > of(author).stream().filter(this::isVoid).mapToLong(feed -> feed.bytes).sum()
         ? "%s has used its %d MiB for kept messages in %s; wait for some to expire"
             .formatted(author, limits.authorKeptBytes() >> 20, records.group)
         : null;
@@ -188,8 +165,7 @@ final class Feeds {
   /** Writes those that have changed, and returns whether there were any. */
   boolean save() {
     boolean any = !changed.isEmpty();
-    changed.forEach(
-        feed -> records.shelf.putNote(NoteKinds.FEED, feed.key(), feed.encode(rows.epochUs())));
+    changed.forEach(notes::save);
     changed.clear();
     return any;
   }
@@ -223,13 +199,22 @@ final class Feeds {
   }
 
   /** A thief could backdate a message, so a revoked author's go no further. */
+  boolean isVoid(Feed feed) {
+    return records.authors.isRevoked(feed.author);
+  }
+
+  /** A void feed is offered without its messages, so that those who lack them get a gap. */
   boolean isOffered(Feed feed, long nowUs) {
-    return !feed.draft && !feed.isDormant(nowUs) && !records.authors.isRevoked(feed.author);
+    return !feed.draft && !feed.isDormant(nowUs) && !(feed.isFile() && isVoid(feed));
+  }
+
+  /** The highest number that no recipient can be given any more. */
+  long lastGone(Feed feed) {
+    return Math.max(feed.expiredSeq, isVoid(feed) ? feed.had.last() : 0);
   }
 
   boolean mayGive(Feed feed, String neighbour) {
-    return !records.authors.isRevoked(feed.author)
-        && entitlement.admits(feed.header.recipients(), neighbour);
+    return !isVoid(feed) && entitlement.admits(feed.header.recipients(), neighbour);
   }
 
   /** It is the same at both ends if neither has anything for the other. */
@@ -238,7 +223,11 @@ final class Feeds {
     long sum = 0;
     for (Feed feed : in(range)) {
       if (isOffered(feed, nowUs)) {
-        sum ^= feed.fingerprint(entitlement.admits(feed.header.recipients(), neighbour));
+        boolean admitted = entitlement.admits(feed.header.recipients(), neighbour);
+        sum ^=
+            admitted && isVoid(feed)
+                ? feed.fingerprintOfNone(lastGone(feed))
+                : feed.fingerprint(admitted);
       }
     }
     return sum;
@@ -275,7 +264,8 @@ final class Feeds {
             range,
             held.stream().map(feed -> Holding.of(feed, fromSeq, nowUs)).toList(),
             lists,
-            reached);
+            reached,
+            true);
     return held.size() > 1 && query.encode().length > Query.MAX_ASK_BYTES / 4 ? null : query;
   }
 

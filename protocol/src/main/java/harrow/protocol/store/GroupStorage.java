@@ -61,6 +61,9 @@ public interface GroupStorage {
 
   void saveClockLead(long leadUs);
 
+  /** Tells this start of the machine from any other, or is 0 if nothing does. */
+  long boot();
+
   /** The ids of the notes of one kind. A note is private to this node, and is never exchanged. */
   List<Long> notes(int kind);
 

@@ -36,6 +36,11 @@ final class HybridClock {
     return leadUs;
   }
 
+  /** It goes on from an earlier run, and not from the wall clock, which may have been set since. */
+  void resume(long timeUs) {
+    leadUs = Math.max(timeUs, lastUs) - storage.nowUs();
+  }
+
   void follow(long timeUs) {
     lastUs = Math.max(lastUs, Math.min(timeUs, storage.wallUs() + FOLLOWED_US));
     leadUs = Math.max(leadUs, lastUs - storage.nowUs());

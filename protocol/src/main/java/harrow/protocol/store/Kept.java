@@ -1,6 +1,7 @@
 package harrow.protocol.store;
 
 import static harrow.protocol.station.Agenda.NEVER;
+import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.crypto.Credential;
 import harrow.protocol.api.Belonging;
@@ -47,6 +48,7 @@ public final class Kept {
 
   private boolean changed;
   private boolean owesReview;
+  private boolean isEverybodyHere;
 
   /** Whether the open transaction has taken a live message. */
   private boolean hasUncommitted;
@@ -125,6 +127,7 @@ public final class Kept {
     boolean differs = !latest.generations().equals(belonging.generations());
     boolean othersLeft = !latest.left().equals(belonging.left());
     belonging = latest;
+    isEverybodyHere = latest.present().keySet().containsAll(latest.generations().keySet());
     if (othersLeft) {
       onHoldersLost();
     }
@@ -239,15 +242,22 @@ public final class Kept {
   long advance() {
     long nowUs = records.nowUs();
     Posts posts = posts();
+
     if (owesReview) {
       owesReview = false;
       receipts().reviewHolders();
       changed |= !posts.feeds.all().isEmpty();
     }
     if (posts.takeDamage() || reach.takeRefetch()) {
+
       exchange.fetchAgain();
       return nowUs;
     }
+    if (isEverybodyHere && exchange.isMember()) {
+      // A wall clock may have been set right, and now there is no other side to leap ahead of (X2).
+      records.clock.follow(context.storage().wallUs() - SECOND);
+    }
+
     long nextUs = Math.min(reach.dueUs(), polls.advance(posts.feeds));
     hasCaughtUp = hasCaughtUp || (exchange.hasCompany() && reach.hasGathered(reach.view()));
     if (posts.feeds.all().isEmpty()) {
@@ -259,6 +269,10 @@ public final class Kept {
   /** Writes what is only in memory so far. It runs before every commit. */
   void save() {
     if (loaded != null) {
+      boolean reissued = loaded.writer.reissue(loaded.posts.takeOutdone());
+      if (loaded.posts.keys.takeNews() || reissued) {
+        exchange.announce();
+      }
       if (ownCameBack) {
         // Left to the next transaction, their arrivals would cost a sync of their own.
         ownCameBack = false;

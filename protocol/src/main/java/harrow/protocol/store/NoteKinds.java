@@ -7,8 +7,11 @@ public final class NoteKinds {
   static final int RECIPIENTS = 2;
   static final int ARRIVALS = 3;
   static final int FORMAT_2_RECEIPTS = 4;
-  static final int RECEIPTS = 6;
   static final int FLOOR = 5;
+  static final int RECEIPTS = 6;
+  static final int CLOCK = 7;
+  static final int REVOCATION = 8;
+  static final int FEED_HEADER = 9;
 
   // What readers have had.
   static final int CONSUMER = 10;

@@ -33,6 +33,9 @@ final class Partner {
 
   private static final long LAST_REPEAT_US = 60 * SECOND;
 
+  /** A greater leap of the group's clock is passed on at once, before a split can hide it. */
+  private static final long CLOCK_JUMP_US = SECOND;
+
   final Neighbour neighbour;
   final Pull pull;
   final Pull filePull;
@@ -45,6 +48,7 @@ final class Partner {
   private @Nullable Offer sent;
   private Topic sentTopic = Topic.OFFER;
   private long sentSerial;
+  private long sentLeadUs;
   private long nextOfferUs;
   private long repeatUs = NEVER;
   private long repeatGapUs;
@@ -56,6 +60,7 @@ final class Partner {
   private long theirSession;
   private boolean owesComparison;
   private boolean owesFileComparison;
+  private boolean owesMessageComparison;
 
   /** Its neighbours, while it says that its disk hangs. */
   private List<String> hungAmong = List.of();
@@ -219,7 +224,10 @@ final class Partner {
     heardSerial = serial;
     owesComparison = true;
     owesFileComparison = true;
+    owesMessageComparison = true;
+    long leadUs = records.clock.leadUs();
     records.clock.follow(offer.clockUs());
+    sentLeadUs += records.clock.leadUs() - leadUs;
     if (gathered == Gathered.NOTHING && offer.gathered() != Gathered.NOTHING) {
       gathered = Gathered.CLOCKS;
     }
@@ -239,11 +247,16 @@ final class Partner {
   /** Once the last pull is over, begins one for the kinds in which the latest offer differs. */
   void compare(Supplier<List<Long>> ours) {
     noteEndOfPull();
-    if (owesFileComparison && heard != null && filePull.isDone()) {
+    if (owesFileComparison && heard != null && filePull.isBetweenTurns()) {
       owesFileComparison = false;
       pullIfOffered(filePull, heard, Feeds.FILES_KIND, ours);
     }
+    if (owesMessageComparison && heard != null && pull.keepsMessagesWaiting()) {
+      owesMessageComparison = false;
+      pullIfOffered(pull, heard, Feeds.MESSAGES_KIND, ours);
+    }
     if (owesComparison && heard != null && pull.isDone()) {
+      owesMessageComparison = false;
       for (int kind = 0; kind < Feeds.FILES_KIND; kind++) {
         pullIfOffered(pull, heard, kind, ours);
       }
@@ -291,6 +304,7 @@ final class Partner {
             || beyond.compareTo(sent.gathered()) > 0
             || (beyond == Gathered.RECORDS && !from.equals(sent.sources()))
             || topic != sentTopic
+            || records.clock.leadUs() - sentLeadUs > CLOCK_JUMP_US
             || bypass != sent.bypass()
             || failing != sent.failing()
             || !detours.equals(sent.detours());
@@ -304,6 +318,7 @@ final class Partner {
           new Offer(
               session, beyond, from, records.clock.nowUs(), ours.get(), failing, detours, bypass);
       sentTopic = topic;
+      sentLeadUs = records.clock.leadUs();
       sentSerial = context.serials().getAsLong();
       nextOfferUs =
           nowUs

@@ -176,8 +176,16 @@ public final class PostReader {
 
     @Override
     public boolean test(PostStorage.Row row) {
-      if (posts.feeds.find(row.feed()) instanceof Feed feed) {
-        HeldPost held = HeldPost.of(feed, row);
+      Feed feed = posts.feeds.find(row.feed());
+      if (feed != null && row.dueUs() <= posts.records.nowUs()) {
+        // The sweep may be behind, or may fail for want of room.
+        roomBytes -= row.bytes().length;
+        if (row.arrival() != PostStorage.WAITING) {
+          posts.onLost(feed, row);
+        }
+      } else if (feed != null
+          && HeldPost.of(feed, row) instanceof HeldPost held
+          && !posts.keys.isBuried(feed, held.post())) {
         entries.add(
             new Message(
                 feed.idOf(row.seq()),

@@ -34,7 +34,8 @@ public interface PostStorage {
 
   void remove(long feed, long seq);
 
-  void removeFeed(long feed);
+  /** Removes up to so many of a feed's rows, and returns whether it had any. */
+  boolean removeSome(long feed, int most);
 
   /** Gives a row other bytes and another expiry. */
   void rewrite(long feed, long seq, long dueUs, byte[] bytes);

@@ -14,6 +14,7 @@ import harrow.protocol.kept.LivePost;
 import harrow.protocol.kept.Post;
 import harrow.protocol.kept.Recipients;
 import harrow.protocol.kept.Spans;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -35,6 +36,9 @@ public final class PostWriter {
 
   private static final int MAX_UPLOADS = 64;
 
+  /** Overflow closes the one that was begun first. */
+  private static final int MAX_OPEN = 64;
+
   /** No clock is followed further, so that the times can never be used up. */
   private static final long LATEST_START_US = FeedHeader.MAX_TIME_US / 2;
 
@@ -47,7 +51,7 @@ public final class PostWriter {
   /** A feed that this run is adding to. */
   private static final class Open {
     final Feed feed;
-    final Recipients recipients;
+    final boolean isForOthers;
     final long beganUs;
     Digest link = Digest.NONE;
     long lastSeq;
@@ -56,7 +60,8 @@ public final class PostWriter {
 
     Open(Feed feed, Recipients recipients, long beganUs) {
       this.feed = feed;
-      this.recipients = recipients;
+      isForOthers =
+          recipients.names().stream().filter(name -> !recipients.isVisitor(name)).count() > 1;
       this.beganUs = beganUs;
     }
   }
@@ -65,7 +70,10 @@ public final class PostWriter {
   private final Supplier<Identity> me;
   private final Posts posts;
   private final BooleanSupplier isCatchingUp;
-  private final Map<FeedHeader.Kind, Open> open = new HashMap<>();
+
+  /** The latest last. Visitors come and go, and the same list should not take a feed each time. */
+  private final List<Open> open = new ArrayList<>();
+
   private final Map<Upload, Open> uploads = new HashMap<>();
 
   /** The priorities in which a live message has carried the present list of recipients. */
@@ -95,7 +103,7 @@ public final class PostWriter {
       introducedList = list.id();
       introduced.clear();
     }
-    if (file != null && !file.recipients.id().equals(list.id())) {
+    if (file != null && !file.feed.header.recipients().equals(list.id())) {
       file = readdress(file, list);
     }
     Open to =
@@ -135,6 +143,29 @@ public final class PostWriter {
       append(file, new Body(new Payload(part, false), keepS + UPLOAD_S, "", null));
     }
     return file.payloadBytes;
+  }
+
+  /** Says those keyed messages again, with times that stand. Returns whether there were any. */
+  boolean reissue(List<HeldPost> outdone) {
+    Map<Digest, Open> feeds = new HashMap<>();
+    try {
+      for (HeldPost held : outdone) {
+        Body was = held.post().body();
+        int leftS = (int) Math.ceilDiv(held.leftUs(posts.records.nowUs()), SECOND);
+        if (leftS > 0
+            && posts.feeds.entitlement.find(held.feed().header.recipients())
+                instanceof Recipients list) {
+          Open to = feeds.computeIfAbsent(list.id(), _ -> begin(FeedHeader.Kind.KEYED, list));
+          to.feed.isReissue = true;
+          append(to, new Body(was.payload(), leftS, was.key(), was.file()), held.post().sentUs());
+        }
+      }
+    } catch (Refusal refusal) {
+      context
+          .warn()
+          .accept("a kept message has lost to an older one with its key: " + refusal.getMessage());
+    }
+    return !feeds.isEmpty();
   }
 
   /** Those who belong have changed since the file began to be handed over. */
@@ -210,14 +241,19 @@ public final class PostWriter {
   }
 
   private Open openFor(FeedHeader.Kind kind, Recipients list) {
-    if (open.get(kind) instanceof Open last
-        && last.recipients.id().equals(list.id())
-        && isKnown(last)
-        && last.lastSeq < Spans.MAX_SEQ) {
-      return last;
+    for (Open last : open.reversed()) {
+      if (last.feed.header.kind() == kind
+          && last.feed.header.recipients().equals(list.id())
+          && isKnown(last)
+          && last.lastSeq < Spans.MAX_SEQ) {
+        return last;
+      }
     }
     Open next = begin(kind, list);
-    open.put(kind, next);
+    open.add(next);
+    if (open.size() > MAX_OPEN) {
+      open.removeFirst();
+    }
     return next;
   }
 
@@ -231,6 +267,7 @@ public final class PostWriter {
             group,
             FeedHeader.sign(me.get(), group, kind, posts.rows.random(), wallUs(), list.id()),
             me.get().credential());
+    feed.isOfThisRun = true;
     feed.draft = kind == FeedHeader.Kind.FILE;
     feed.activeUs = posts.records.nowUs();
     if (!posts.feeds.add(feed, list, 1)) {
@@ -246,32 +283,36 @@ public final class PostWriter {
   }
 
   private Post append(Open to, Body body) {
+    return append(to, body, wallUs());
+  }
+
+  private Post append(Open to, Body body, long sentUs) {
     Feed feed = to.feed;
     long latestUs = 0;
     long previousUs = 0;
     for (Feed own : feed.isFile() ? List.<Feed>of() : posts.feeds.of(me.get().name())) {
-      if (!own.isFile()) {
+      if (!own.isFile() && !posts.feeds.isVoid(own)) {
         latestUs = Math.max(latestUs, own.latestUs);
         previousUs = own.count > 0 ? Math.max(previousUs, own.latestUs) : previousUs;
       }
     }
-    long sentUs = wallUs();
+
     long timeUs = Math.max(Math.max(sentUs, feed.header.baseUs()), latestUs + 1);
-    if (!feed.isFile() && !hasSent) {
-      // This disk may be old or empty. The group's clock is past whatever it has lost (H6).
+    if (!feed.isFile()) {
+      // The group's clock is common to all authors, and past whatever this disk has lost (H6).
+      timeUs = Math.max(timeUs, Math.min(posts.records.timeAfter(null), LATEST_START_US));
+      previousUs = !hasSent && isCatchingUp.getAsBoolean() ? timeUs : previousUs;
       hasSent = true;
-      timeUs = Math.max(timeUs, Math.min(posts.records.clock.tick(), LATEST_START_US));
-      previousUs = isCatchingUp.getAsBoolean() ? timeUs : previousUs;
     }
     Post post =
         new Post(++to.lastSeq, timeUs, previousUs, sentUs, body, to.link, new byte[0])
             .signedBy(me.get(), feed.id);
     to.link = post.linkForNext(feed.id);
     to.payloadBytes += body.payload().bytes().length;
-    if (to.recipients.names().size() > 1) {
+    if (to.isForOthers) {
       feed.unshared.add(post.seq());
     }
-    if (!feed.isFile()) {
+    if (!feed.isFile() && !feed.isReissue) {
       feed.inFlight.add(post.seq());
     }
     posts.add(feed, post, body.keepS() * SECOND, false, true);

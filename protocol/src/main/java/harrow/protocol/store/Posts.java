@@ -33,11 +33,15 @@ final class Posts {
   final Feeds feeds;
   final Arrivals arrivals;
   final AuthorOrder order;
+  final Keys keys;
   private final Replicas.Context context;
   private final Reach reach;
 
   /** The feeds in which messages may have expired before they came here, and since which view. */
   private final Map<Feed, Long> bereft = new LinkedHashMap<>();
+
+  /** This node's own keyed messages that must be stamped again, before this transaction ends. */
+  private final List<HeldPost> outdone = new ArrayList<>();
 
   private long dueUs;
   private long sweepUs;
@@ -51,6 +55,7 @@ final class Posts {
     rows = records.shelf.posts();
     feeds = new Feeds(records, new Entitlement(records, belonging), context.limits());
     arrivals = new Arrivals(records.shelf);
+    keys = new Keys(records);
     order =
         new AuthorOrder(
             context.identity().name(), records, reach, feeds, arrivals, this::raiseGaps);
@@ -93,16 +98,13 @@ final class Posts {
 
   void add(Feed feed, Post post, long leftUs, boolean late, boolean unread) {
     String author = feed.author.name();
-    String key = feed.header.kind() == FeedHeader.Kind.KEYED ? post.body().key() : "";
+    String key = Keys.of(feed, post);
     feed.had.add(post.seq());
     feed.latestUs = Math.max(feed.latestUs, post.timeUs());
     records.clock.follow(post.timeUs());
     feeds.touch(feed);
-    if (!key.isEmpty() && rows.withKey(author, key) instanceof PostStorage.Row other) {
-      if (other.timeUs() >= post.timeUs()) {
-        return;
-      }
-      remove(other);
+    if (!key.isEmpty() && !takesKey(feed, post)) {
+      return;
     }
     long arrival = feed.isFile() ? PostStorage.UNLISTED : order.admit(feed, post, late, unread);
     byte[] bytes = HeldPost.encode(feed, post, context.storage().wallUs(), late);
@@ -122,6 +124,42 @@ final class Posts {
     dueUs = Math.min(dueUs, itsDueUs);
   }
 
+  /** Removes the message that it replaces, or returns false if it has been replaced itself. */
+  private boolean takesKey(Feed feed, Post post) {
+    if (!feed.isOfThisRun && keys.isBuried(feed, post)) {
+      return false;
+    }
+    if (!(rows.withKey(feed.author.name(), post.body().key()) instanceof PostStorage.Row row)) {
+      return true;
+    }
+    if (feed.isOfThisRun) {
+      if (row.dueUs() > records.nowUs() + post.body().keepS() * SECOND) {
+        keys.bury(feed.author, post, row.dueUs());
+      }
+    } else if (feeds.find(row.feed()) instanceof Feed its) {
+      HeldPost other = HeldPost.of(its, row);
+      if (!Keys.beats(feed.author, post, other)) {
+        return false;
+      }
+      if (its.unshared.contains(row.seq())
+          && !its.isReissue
+          && (its.isOfThisRun || other.post().sentUs() > post.sentUs())) {
+        // This node sent it later, from a disk that had lost the other, and stamped it too low.
+        outdone.removeIf(each -> each.feed().equals(its) && each.post().seq() == row.seq());
+        outdone.add(other);
+        return false;
+      }
+    }
+    remove(row);
+    return true;
+  }
+
+  List<HeldPost> takeOutdone() {
+    List<HeldPost> taken = List.copyOf(outdone);
+    outdone.clear();
+    return taken;
+  }
+
   private void remove(PostStorage.Row row) {
     rows.remove(row.feed(), row.seq());
     if (feeds.find(row.feed()) instanceof Feed feed) {
@@ -138,11 +176,18 @@ final class Posts {
 
   /** A message with that number has expired, here or at a neighbour. */
   void onExpired(Feed feed, long seq) {
-    if (seq > feed.expiredSeq && feed.header.kind() == FeedHeader.Kind.MESSAGES) {
-      feed.expiredSeq = seq;
+    if (noteExpired(feed, seq)) {
       feeds.touch(feed);
+    }
+  }
+
+  private boolean noteExpired(Feed feed, long seq) {
+    boolean isNews = seq > feed.expiredSeq && !feed.isFile();
+    if (isNews) {
+      feed.expiredSeq = seq;
       bereft.put(feed, reach.view());
     }
+    return isNews;
   }
 
   /** Returns whether damaged messages have been found since it was last asked. */
@@ -172,6 +217,7 @@ final class Posts {
   long advance() {
     long nowUs = records.nowUs();
     long nextUs = order.advance();
+    nextUs = feeds.notes.sweep() ? nowUs : nextUs;
     dueUs = Math.min(dueUs, order.takeDueUs());
     if (nowUs >= Math.max(dueUs, sweepUs)) {
       expire(nowUs);
@@ -207,11 +253,17 @@ final class Posts {
     for (PostStorage.Row row : due) {
       remove(row);
       if (feeds.find(row.feed()) instanceof Feed feed && !feed.isFile()) {
-        long arrival = row.arrival();
-        feed.onLost(arrival, row.unread() && arrival > arrivals.read());
-        onExpired(feed, row.seq());
+        onLost(feed, row);
       }
     }
+  }
+
+  /**
+   * Notes that a message has expired. It writes nothing, since the disk may refuse to delete it.
+   */
+  void onLost(Feed feed, PostStorage.Row row) {
+    feed.onLost(row.arrival(), row.unread() && row.arrival() > arrivals.read());
+    var _ = noteExpired(feed, row.seq());
   }
 
   private void raiseGaps(String author) {
@@ -224,7 +276,9 @@ final class Posts {
   private void raiseGap(Feed feed) {
     bereft.remove(feed);
     if (feed.equals(feeds.find(feed.key()))) {
-      if (feed.had.firstAbsent(feed.mournedSeq + 1) <= feed.expiredSeq) {
+      // The other holes of a keyed feed may be messages that were replaced.
+      boolean keyed = feed.header.kind() == FeedHeader.Kind.KEYED;
+      if (feed.had.firstAbsent(keyed ? feed.expiredSeq : feed.mournedSeq + 1) <= feed.expiredSeq) {
         feed.onLost(arrivals.next(true), true);
       }
       feed.mournedSeq = feed.expiredSeq;

@@ -11,10 +11,13 @@ import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.SequencedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -49,12 +52,19 @@ final class Pull {
   /** By its position, where the next window begins of a feed that takes several asks. */
   private final Map<Long, Long> windows = new HashMap<>();
 
+  /** The positions of files that fill whole replies. They take turns, after all else (H8). */
+  private final SequencedSet<Long> turns = new LinkedHashSet<>();
+
+  /** Whether records have filled the last reply, so that the next is for any kept messages. */
+  private boolean owesMessagesATurn;
+
   private final List<Credential> authors = new ArrayList<>();
   private Reassembly reply = new Reassembly();
   private FeedIntake intake;
   private long serial;
   private long resumeAt;
   private boolean progressed;
+  private boolean isTakingTurn;
 
   /** When the other neighbours are told of what is new, unless the reply ends sooner. */
   private long passOnUs = NEVER;
@@ -72,11 +82,32 @@ final class Pull {
   }
 
   void add(Range range) {
-    pending.put(range.from(), range);
+    long from = range.from();
+    for (long turn : new TreeSet<>(turns).subSet(from, range.to())) {
+      addPart(from, turn);
+      from = turn + 1;
+    }
+    addPart(from, range.to());
+  }
+
+  private void addPart(long from, long to) {
+    if (from < to) {
+      pending.put(from, new Range(from, to));
+    }
   }
 
   boolean isDone() {
+    return isBetweenTurns() && turns.isEmpty();
+  }
+
+  /** Whether nothing is left but long files, none of which is being asked for. */
+  boolean isBetweenTurns() {
     return pending.isEmpty() && asked.isEmpty();
+  }
+
+  /** Whether new kept messages would have to wait for a long fetch of records. */
+  boolean keepsMessagesWaiting() {
+    return owesMessagesATurn && !isAsking() && !lacksPartOf(Feeds.MESSAGES);
   }
 
   /** Whether any of that range has yet to be fetched. */
@@ -98,7 +129,8 @@ final class Pull {
    * Whether the open ask should bring records of that range. One that follows a failure may not.
    */
   boolean isFetching(Range range) {
-    if (hasFailed()) {
+    // One long file must not keep a whole range from being asked of another neighbour.
+    if (hasFailed() || (isTakingTurn && range.to() - range.from() > 1)) {
       return false;
     }
     Long first = asked.floorKey(range.from());
@@ -119,11 +151,11 @@ final class Pull {
   }
 
   boolean mayAsk() {
-    return !isAsking() && !pending.isEmpty() && records.nowUs() >= dueUs;
+    return !isAsking() && !isDone() && records.nowUs() >= dueUs;
   }
 
   long dueUs() {
-    long askUs = isAsking() || (!pending.isEmpty() && dueUs > records.nowUs()) ? dueUs : NEVER;
+    long askUs = isAsking() || (!isDone() && dueUs > records.nowUs()) ? dueUs : NEVER;
     return Math.min(askUs, passOnUs);
   }
 
@@ -133,7 +165,7 @@ final class Pull {
    */
   byte @Nullable [] ask(long itsSerial, Predicate<Range> isOnItsWay) {
     Writer message = new Writer(256);
-    for (Range range : pending.values().stream().limit(Query.MAX_IN_ASK).toList()) {
+    for (Range range : next(isOnItsWay)) {
       if (!isOnItsWay.test(range)) {
         Query query = queryFor(range);
         byte[] encoded = query.encode();
@@ -155,6 +187,26 @@ final class Pull {
     progressed = false;
     dueUs = records.nowUs() + patienceUs;
     return message.toBytes();
+  }
+
+  private List<Range> next(Predicate<Range> isOnItsWay) {
+    long from =
+        owesMessagesATurn && lacksPartOf(Feeds.MESSAGES) && !isOnItsWay.test(Feeds.MESSAGES)
+            ? Feeds.MESSAGES.from()
+            : 0;
+    List<Range> first = pending.tailMap(from).values().stream().limit(Query.MAX_IN_ASK).toList();
+    isTakingTurn = !turns.isEmpty() && first.stream().allMatch(isOnItsWay);
+    if (!isTakingTurn) {
+      return first;
+    }
+    List<Range> turn =
+        turns.stream()
+            .map(at -> new Range(at, at + 1))
+            .filter(isOnItsWay.negate())
+            .limit(1)
+            .toList();
+    turn.forEach(range -> turns.remove(range.from()));
+    return turn;
   }
 
   private Query queryFor(Range range) {
@@ -265,6 +317,12 @@ final class Pull {
   }
 
   private void endAsk() {
+    owesMessagesATurn = isAsking() && asked.firstKey() < Feeds.MESSAGES.from();
+    if (isAsking()
+        && Feeds.FILES.contains(resumeAt)
+        && asked.firstEntry().getValue().range().contains(resumeAt)) {
+      turns.add(resumeAt);
+    }
     for (Query query : asked.values()) {
       Range range = query.range();
       if (resumeAt < range.to()) {
@@ -272,7 +330,7 @@ final class Pull {
       }
     }
     asked.clear();
-    windows.keySet().retainAll(pending.keySet());
+    windows.keySet().removeIf(at -> !pending.containsKey(at) && !turns.contains(at));
     authors.clear();
     intake = new FeedIntake(kept);
     reply = new Reassembly();
@@ -284,6 +342,8 @@ final class Pull {
     endAsk();
     pending.clear();
     windows.clear();
+    turns.clear();
+    owesMessagesATurn = false;
     dueUs = 0;
   }
 

@@ -34,8 +34,14 @@ sealed interface Query {
    *
    * @param lists some lists of recipients that the asker has, by the low halves of their ids
    * @param reached how far the asker has delivered its view
+   * @param takesVoid false from a build that would refuse the header of a revoked author
    */
-  record Follow(Range range, List<Holding> held, List<Long> lists, RecentlyLive.Place reached)
+  record Follow(
+      Range range,
+      List<Holding> held,
+      List<Long> lists,
+      RecentlyLive.Place reached,
+      boolean takesVoid)
       implements Query {
     /** So many take about half a packet, and save the round trip of a comparison. */
     static final int MAX_FEEDS = 32;
@@ -56,6 +62,7 @@ sealed interface Query {
               .list(follow.lists, (each, to) -> to.id(each))
               .number(follow.reached.view())
               .number(follow.reached.seq())
+              .flag(follow.takesVoid)
               .toBytes();
     };
   }
@@ -67,7 +74,8 @@ sealed interface Query {
           range,
           in.list(Follow.MAX_FEEDS, Holding::read),
           in.list(Follow.MAX_LISTS, Reader::id),
-          new RecentlyLive.Place(in.number(), in.number()));
+          new RecentlyLive.Place(in.number(), in.number()),
+          in.skips(1));
     }
     if (!in.flag()) {
       return new Fetch(range, in.list(MAX_ITEMS + 1, Item::read));

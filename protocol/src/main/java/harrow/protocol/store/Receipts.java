@@ -92,8 +92,12 @@ public final class Receipts {
 
     for (String device : list.names()) {
       long partsHeld = parts == null ? 0 : storedBy(parts, device).size();
-      if (storedBy(feed, device).contains(id.seq())
-          && (file == null || partsHeld >= file.parts())) {
+      // No message leaves its author before that has saved it, so its signature is a receipt.
+      boolean isAuthor =
+          device.equals(feed.author.name()) && !device.equals(self) && !posts.feeds.isVoid(feed);
+      if (isAuthor
+          || (storedBy(feed, device).contains(id.seq())
+              && (file == null || partsHeld >= file.parts()))) {
         tally.stored.add(device);
       } else if (posts.feeds.entitlement.isOwed(list, device)) {
         tally.waiting.add(device);
@@ -142,8 +146,8 @@ public final class Receipts {
           list.names().stream()
               .filter(name -> !name.equals(self) && posts.feeds.entitlement.isOwed(list, name))
               .toList();
-      if (feed.isOfFormat2 || feed.hasLostRecipients || others.size() < list.names().size() - 1) {
-        feed.hasLostRecipients = true;
+      if (feed.isOfFormat2 || feed.mayLackHolders || others.size() < list.names().size() - 1) {
+        feed.mayLackHolders = true;
         feed.unshared.remove(1, Spans.MAX_SEQ);
         feed.unshared.addAll(others.isEmpty() ? new Spans() : posts.rows.numbersIn(feed.key()));
         others.forEach(name -> feed.unshared.removeAll(storedBy(feed, name)));
@@ -159,7 +163,9 @@ public final class Receipts {
         && entitlement.belonging().credentialOf(receipt.device()) instanceof Credential device
         && receipt.isSignedBy(device, id)) {
       if (signed.add(feed, device.name(), device.generation(), receipt.stored())) {
-        feed.unshared.removeAll(receipt.stored());
+        if (entitlement.belonging().generations().containsKey(device.name())) {
+          feed.unshared.removeAll(receipt.stored());
+        }
         posts.feeds.touch(feed);
         if (schedules.get(feed) instanceof Schedule schedule) {
           schedule.gapUs = Math.min(schedule.gapUs, feed.isFile() ? FIRST_GAP_US : HANDOVER_US);

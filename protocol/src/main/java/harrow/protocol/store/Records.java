@@ -1,5 +1,7 @@
 package harrow.protocol.store;
 
+import static harrow.protocol.station.Agenda.SECOND;
+
 import harrow.crypto.Credential;
 import harrow.crypto.Identity;
 import harrow.protocol.api.Payload;
@@ -18,9 +20,6 @@ final class Records {
   /** A key that has a value can always be cleared, if the clearing's payload is no longer. */
   private static final int SMALL_CLEARING_BYTES = 256;
 
-  /** Expiry gives way to other work after this much. */
-  private static final int SWEEP_BYTES = 512 << 10;
-
   /**
    * The clearings for one revoked author weigh at most this fraction of a share. They are kept for
    * good, so a thief that had invented keys would otherwise use up every honest member's room. Each
@@ -34,10 +33,11 @@ final class Records {
   final GroupStorage shelf;
   final Authors authors;
   final HybridClock clock;
+  final SavedClock savedClock;
+  final KnownRevocations revocations = new KnownRevocations(this);
 
   private final Replicas.Context context;
-  private boolean clockIsLoaded;
-  private long savedLeadUs = Long.MIN_VALUE;
+
   private boolean changed;
   private boolean dropped;
   private boolean warned;
@@ -50,18 +50,23 @@ final class Records {
     authors = context.authors();
     shelf = context.storage().of(group);
     clock = new HybridClock(context.storage());
+    savedClock = new SavedClock(clock, context.storage(), shelf);
   }
 
   long nowUs() {
     return context.storage().nowUs();
   }
 
-  /** The clock works without the disk, so that a node with a damaged one can still say so. */
-  void loadClock() {
-    if (!clockIsLoaded) {
-      clock.follow(shelf.clockLeadUs() + nowUs());
-      clockIsLoaded = true;
+  /** Saves what a later run will need, though no record has changed. Returns when to look again. */
+  long keepNotes() {
+    if (!revocations.areNoted() && shelf.authors().stream().anyMatch(this::isSelf)) {
+      revocations.note();
     }
+    return savedClock.saveAnyJump();
+  }
+
+  private boolean isSelf(Credential author) {
+    return author.name().equals(context.identity().name());
   }
 
   Slot slotOf(RecordKind kind, String key) {
@@ -87,7 +92,7 @@ final class Records {
 
   /** The time for a new record in place of that one. */
   long timeAfter(@Nullable Held replaced) {
-    loadClock();
+    savedClock.load();
     return Math.max(clock.tick(), justAfter(replaced));
   }
 
@@ -136,11 +141,21 @@ final class Records {
     if (replaced != null && !held.record().beats(replaced.record())) {
       return false;
     }
-    if (replaced == null
-        && shelf.note(NoteKinds.FLOOR, slot.rest()) instanceof byte[] floor
-        && held.record().stamp().timeUs() < new Reader(floor).id()) {
+    if (replaced != null
+        && isSelf(replaced.author())
+        && revocations.cameBefore(held.record().content())
+        && restored(replaced, held) instanceof Held again) {
       cleared = true;
-      return merge(clearing(held.record(), new Reader(floor).id()));
+      store(slot, again);
+      return true;
+    }
+    if (replaced == null && shelf.note(NoteKinds.FLOOR, slot.rest()) instanceof byte[] note) {
+      Reader floor = new Reader(note);
+      long floorUs = floor.id();
+      if (held.record().stamp().timeUs() < floorUs) {
+        cleared = true;
+        return merge(clearing(held.record(), floorUs, floor.remaining() > 0 ? floor.text() : ""));
+      }
     }
     if (lackOfRoom(held, replaced, SLACK) instanceof String reason) {
       overflow = reason;
@@ -154,20 +169,28 @@ final class Records {
     return true;
   }
 
-  private void store(Slot slot, Held held) {
-    loadClock();
-    changed = true;
-    shelf.put(slot, held);
-    saveClock();
+  /** This node's own value once more, just after that clearing, unless nothing is left of it. */
+  private @Nullable Held restored(Held own, Held clearing) {
+    Content was = own.record().content();
+    Draft draft = was.draft();
+    long timeUs = clearing.record().stamp().timeUs();
+    if (draft.clear()
+        || own.record().erased()
+        || own.dueUs() <= nowUs()
+        || !clock.canSucceed(timeUs)
+        || authors.isRevoked(context.identity().credential())) {
+      return null;
+    }
+    long leftS = draft.expires() ? Math.ceilDiv(own.dueUs() - nowUs(), SECOND) : Draft.FOR_EVER;
+    Draft rest = new Draft(draft.key(), draft.payload(), false, leftS);
+    return sign(new Content(was.kind(), timeUs + 1, rest, was.claimant(), was.claimedUs()));
   }
 
-  /** This also puts the group among {@link Storage#groups}. */
-  void saveClock() {
-    loadClock();
-    if (clock.leadUs() != savedLeadUs) {
-      shelf.saveClockLead(clock.leadUs());
-      savedLeadUs = clock.leadUs();
-    }
+  private void store(Slot slot, Held held) {
+    savedClock.load();
+    changed = true;
+    shelf.put(slot, held);
+    savedClock.save();
   }
 
   private @Nullable String lackOfRoom(Held held, @Nullable Held replaced, int slack) {
@@ -204,7 +227,8 @@ final class Records {
 
   /** Erases or deletes some of what has expired, and returns when more will have. */
   long expire() {
-    for (Held held : shelf.dueBy(nowUs(), SWEEP_BYTES)) {
+    for (Held held :
+        shelf.dueBy(nowUs(), Posts.BATCH_BYTES).stream().limit(Posts.BATCH_ROWS).toList()) {
       changed = true;
       if (isDeletedAtExpiry(held)) {
         shelf.remove(slotOf(held.record()));
@@ -242,7 +266,7 @@ final class Records {
   }
 
   private List<Held> clearingsFor(Credential author) {
-    loadClock();
+    savedClock.load();
     List<Held> clearings = new ArrayList<>();
     long[] roomBytes = {context.limits().authorBytes() / REVOKED_SHARE_DIVISOR};
     shelf.valuesOf(
@@ -250,14 +274,16 @@ final class Records {
         held -> {
           long timeUs = clearingTimeUs(held.record());
           if (roomBytes[0] >= 0) {
-            Held clearing = clearing(held.record(), timeUs);
+            Held clearing = clearing(held.record(), timeUs, author.name());
             roomBytes[0] -= clearing.record().weight();
             if (roomBytes[0] >= 0) {
               return clearings.add(clearing);
             }
           }
           shelf.putNote(
-              NoteKinds.FLOOR, slotOf(held.record()).rest(), new Writer(8).id(timeUs).toBytes());
+              NoteKinds.FLOOR,
+              slotOf(held.record()).rest(),
+              new Writer(32).id(timeUs).text(author.name()).toBytes());
           return true;
         });
     return clearings;
@@ -272,9 +298,10 @@ final class Records {
     return Math.min(record.stamp().timeUs(), clock.nowUs());
   }
 
-  private Held clearing(SignedRecord record, long timeUs) {
+  private Held clearing(SignedRecord record, long timeUs, String revoked) {
     Draft draft = new Draft(record.draft().key(), NOTHING, true, Draft.FOR_EVER);
-    return sign(new Content(RecordKind.VALUE, timeUs, draft, "", 0));
+    return sign(
+        new Content(RecordKind.VALUE, timeUs, draft, KnownRevocations.claimantFor(revoked), 0));
   }
 
   /** One for each kind, by its code. */
@@ -282,7 +309,7 @@ final class Records {
     return Arrays.stream(RecordKind.values()).map(kind -> shelf.fingerprint(kind.range())).toList();
   }
 
-  /** Whether it has cleared a key of its own accord since this was last asked. */
+  /** Whether it has cleared or restored a key of its own accord since this was last asked. */
   boolean takeCleared() {
     boolean any = cleared;
     cleared = false;
@@ -302,7 +329,10 @@ final class Records {
 
   /** Ends a transaction, and returns whether any record was changed in it. */
   boolean settle(boolean committed) {
-    savedLeadUs = committed ? savedLeadUs : Long.MIN_VALUE;
+    if (!committed) {
+      savedClock.onRollback();
+      revocations.onRollback();
+    }
     boolean wasChanged = changed;
     changed = false;
     return wasChanged;

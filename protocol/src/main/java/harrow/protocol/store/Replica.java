@@ -93,6 +93,7 @@ public final class Replica {
    */
   public LiveRecord put(Draft draft, long claim) {
     dropRevoked();
+    records.revocations.note();
     Held replaced = records.get(RecordKind.VALUE, draft.key());
     Content content = claims.contentFor(claim, records.timeAfter(replaced), draft);
     return records.write(content, replaced).toLive(records.nowUs());
@@ -101,7 +102,13 @@ public final class Replica {
   /** Gives an earlier put's record once more, or throws a {@link Refusal}. It stores nothing. */
   public LiveRecord repeat(Draft draft, long claim, Stamp stamp) {
     if (records.get(RecordKind.VALUE, draft.key()) instanceof Held held
-        && held.record().stamp().equals(stamp)) {
+        && held.record().stamp().equals(stamp)
+        && held.record().isOf(draft)
+        && (claim == 0
+            || claims
+                .contentFor(claim, 0, draft)
+                .claimant()
+                .equals(held.record().content().claimant()))) {
       return held.toLive(records.nowUs());
     }
     // Signatures are deterministic, so the digest comes out the same only for the very same put.
@@ -220,7 +227,7 @@ public final class Replica {
     if (nowUs < restUntilUs) {
       return Math.min(restUntilUs, exchange.advance(true, false));
     }
-    records.loadClock();
+    records.savedClock.load();
     dropRevoked();
     long expiryUs = records.shelf.nextDueUs();
     if (nowUs >= Math.max(expiryUs, sweepUs)) {
@@ -237,6 +244,7 @@ public final class Replica {
       nextUs = nowUs;
     }
     nextUs = Math.min(nextUs, reviewOverflow(nowUs));
+    nextUs = Math.min(nextUs, records.keepNotes());
     if (records.shelf.removeDamaged()) {
       exchange.fetchAgain();
       nextUs = nowUs;

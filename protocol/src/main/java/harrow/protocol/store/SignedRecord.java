@@ -8,6 +8,7 @@ import harrow.crypto.Identity;
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /**
  * Content with its author's signature (X1). The signature covers the payload's hash, so an expired
@@ -43,6 +44,15 @@ public record SignedRecord(Content content, boolean erased, byte[] signature, St
 
   private static Content hashed(Content content) {
     return content.withBytes(Hash.of("harrow record payload", content.draft().payload().bytes()));
+  }
+
+  /** Whether that is what was put, even if the payload has been erased since. */
+  boolean isOf(Draft draft) {
+    Writer ours = new Writer(256);
+    Writer theirs = new Writer(256);
+    erase().draft().write(ours);
+    hashed(new Content(content.kind(), 0, draft, "", 0)).draft().write(theirs);
+    return Arrays.equals(ours.toBytes(), theirs.toBytes());
   }
 
   SignedRecord erase() {

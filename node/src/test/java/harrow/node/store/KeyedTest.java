@@ -1,0 +1,84 @@
+package harrow.node.store;
+
+import static harrow.protocol.station.Agenda.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.node.store.Camp.Node;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Of an author's kept messages with one key, the later stands (H1). */
+class KeyedTest extends KeptCamp {
+  private static final String KEY = "position";
+
+  @Test
+  void aMessageDoesNotOutliveItsReplacementAtADeviceThatWasAway() {
+    deliver(ana, send(ana, "old", HOUR_S, KEY), bo);
+    send(ana, "new", 5, KEY);
+    skip(10);
+    camp.link(ana, bo);
+    camp.settle();
+    camp.link(bo, cy);
+    camp.settle();
+
+    assertThat(List.of(held(bo), held(cy))).containsOnly(List.of());
+  }
+
+  @Test
+  void oneFromAnEmptiedDiskWithASlowClockStillReplacesTheLast() throws IOException {
+    deliver(ana, send(ana, "old", HOUR_S, KEY), bo);
+    ana.kill();
+    Files.move(ana.home, ana.home.resolveSibling("lost"));
+    ana.wallErrorUs = -600 * SECOND;
+    ana.reboot();
+    meet(List.of(ana, bo, cy), List.of());
+    send(ana, "new", HOUR_S, KEY);
+    camp.link(ana, bo, cy);
+    camp.settle();
+
+    assertThat(List.of(held(ana), held(bo), told(cy))).containsOnly(List.of("new"));
+  }
+
+  @Test
+  void oneThatExpiresUnfetchedIsAGapAndOneThatIsReplacedIsNot() {
+    send(ana, "brief", 5, KEY);
+    send(bo, "replaced", HOUR_S, KEY);
+    send(bo, "lasting", HOUR_S, KEY);
+    skip(10);
+    camp.link(ana, bo, cy);
+    camp.settle();
+
+    assertThat(unread(cy)).containsExactlyInAnyOrder("gap [ana]", "lasting");
+  }
+
+  @Test
+  void aRevokedDeviceCannotSuppressItsReplacementsMessage() {
+    ana.wallErrorUs = 600 * SECOND;
+    deliver(ana, send(ana, "false", HOUR_S, KEY), bo);
+    revoke(ana, bo);
+    var _ = camp.ca.revoke("ana");
+    Node replacement = camp.node("ana");
+    meet(List.of(replacement, bo, cy), List.of());
+    send(replacement, "true", HOUR_S, KEY);
+    camp.link(replacement, bo);
+    camp.settle();
+
+    assertThat(held(bo)).containsExactly("true");
+  }
+
+  @Test
+  void aListenersFastClockDoesNotUpsetTheLog() {
+    cy.wallErrorUs = 3600 * SECOND;
+    cy.reboot();
+    meet(List.of(ana, bo, cy), List.of());
+    camp.link(ana, cy, bo);
+    camp.settle();
+    for (int i = 0; i < 4; i++) {
+      send(i % 2 == 0 ? ana : bo, "" + i);
+      camp.settle();
+    }
+    assertThat(held(ana)).containsExactly("0", "1", "2", "3");
+  }
+}

@@ -1,0 +1,104 @@
+package harrow.protocol.store;
+
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.NEVER;
+import static harrow.protocol.station.Agenda.SECOND;
+
+import harrow.protocol.wire.Reader;
+import harrow.protocol.wire.Writer;
+
+/** Carries a group's {@link HybridClock} from one run to the next (X2). */
+final class SavedClock {
+  /** A smaller jump of either clock is not worth a sync of its own. */
+  private static final long JUMP_US = 100 * MS;
+
+  /** Nothing says that the wall clock has been set, so an idle group looks this often. */
+  private static final long LOOK_US = 600 * SECOND;
+
+  private static final long DAY_US = 24 * 3600 * SECOND;
+  private static final long YEAR_US = 365 * DAY_US;
+
+  private final HybridClock clock;
+  private final Storage storage;
+  private final GroupStorage shelf;
+
+  private boolean isLoaded;
+
+  /** A group that has stored nothing gets no file for its clock's sake. */
+  private boolean isOnDisk;
+
+  private boolean isSaved;
+  private long leadUs;
+  private long aheadOfWallUs;
+
+  SavedClock(HybridClock clock, Storage storage, GroupStorage shelf) {
+    this.clock = clock;
+    this.storage = storage;
+    this.shelf = shelf;
+  }
+
+  /** The clock works without the disk, so that a node with a damaged one can still say so. */
+  void load() {
+    if (isLoaded) {
+      return;
+    }
+    leadUs = shelf.clockLeadUs();
+    long provedUs = leadUs + storage.nowUs();
+    if (shelf.note(NoteKinds.CLOCK, 0) instanceof byte[] note) {
+      Reader in = new Reader(note);
+      boolean sameBoot = in.id() == shelf.boot() && shelf.boot() != 0;
+      long thenUs = in.id();
+      aheadOfWallUs = in.id();
+      clock.resume(sameBoot ? provedUs : Math.max(provedUs, afterBoot(thenUs)));
+      isSaved = true;
+    }
+    isOnDisk = isSaved || leadUs != 0;
+    clock.follow(provedUs);
+    isLoaded = true;
+  }
+
+  /** Only the wall clock knows how long the machine was off, and it may have been set meanwhile. */
+  private long afterBoot(long thenUs) {
+    long wallUs = storage.wallUs();
+    long offUs = wallUs + aheadOfWallUs - thenUs;
+    boolean wasSet = offUs > YEAR_US || (aheadOfWallUs > DAY_US && wallUs >= thenUs);
+    return wasSet ? wallUs : thenUs + offUs;
+  }
+
+  /**
+   * Joins a transaction that writes anyway. It also puts the group among {@link Storage#groups}.
+   */
+  void save() {
+    load();
+    if (hasJumped() || clock.leadUs() != leadUs) {
+      long nowUs = clock.nowUs();
+      leadUs = clock.leadUs();
+      aheadOfWallUs = nowUs - storage.wallUs();
+      shelf.saveClockLead(leadUs);
+      shelf.putNote(
+          NoteKinds.CLOCK,
+          0,
+          new Writer(24).id(shelf.boot()).id(nowUs).id(aheadOfWallUs).toBytes());
+      isOnDisk = true;
+      isSaved = true;
+    }
+  }
+
+  /** Returns when to look again. */
+  long saveAnyJump() {
+    if (isOnDisk && hasJumped()) {
+      save();
+    }
+    return isOnDisk ? storage.nowUs() + LOOK_US : NEVER;
+  }
+
+  private boolean hasJumped() {
+    return !isSaved
+        || Math.abs(clock.leadUs() - leadUs) > JUMP_US
+        || Math.abs(clock.nowUs() - storage.wallUs() - aheadOfWallUs) > JUMP_US;
+  }
+
+  void onRollback() {
+    isSaved = false;
+  }
+}
