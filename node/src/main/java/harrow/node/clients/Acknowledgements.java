@@ -26,6 +26,7 @@ final class Acknowledgements {
   private final SequencedMap<String, Had> uncommitted = new LinkedHashMap<>();
 
   private boolean writing;
+  private boolean triedAtStop;
   private long retryUs;
 
   Acknowledgements(StoreDesk desk, String group) {
@@ -51,9 +52,11 @@ final class Acknowledgements {
     if (writing || isIdle()) {
       return NEVER;
     }
-    if (nowUs < retryUs) {
+    // A stopping node cannot wait for its next try.
+    if (nowUs < retryUs && (!desk.isStopping() || triedAtStop)) {
       return retryUs;
     }
+    triedAtStop = desk.isStopping();
     waiting.forEach((consumer, had) -> in(uncommitted, consumer).addAll(had));
     waiting.clear();
     writing = true;

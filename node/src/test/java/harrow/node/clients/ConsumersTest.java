@@ -15,7 +15,10 @@ import harrow.protocol.kept.Cursor;
 import harrow.protocol.kept.LivePost;
 import harrow.protocol.kept.MessageId;
 import harrow.protocol.kept.Post;
+import harrow.protocol.store.Had;
+import harrow.protocol.store.Kept;
 import harrow.protocol.store.PostReader;
+import harrow.protocol.store.Unread;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -150,6 +153,36 @@ class ConsumersTest {
     assertThat(textsOf(first)).containsExactly("one", "two");
     assertThat(textsOf(meanwhile)).isEmpty();
     assertThat(textsOf(consumer("sub"))).isEmpty();
+  }
+
+  @Test
+  void norDoesWhatWasAcknowledgedBeforeItsFeedReachedTheDisk() {
+    Client first = consumer("sub");
+    disk.fault = InlineStore.Fault.FULL;
+    keep(60, "one");
+    acknowledge(first, "one");
+    sendersDisk.hangs = true;
+    disk.fault = InlineStore.Fault.NONE;
+    pair.runFor(3 * SECOND);
+    Client next = consumer("sub");
+    sendersDisk.hangs = false;
+    pair.runFor(9 * SECOND);
+    assertThat(textsOf(consumer("chat"))).containsExactly("one");
+    assertThat(textsOf(next)).isEmpty();
+  }
+
+  @Test
+  void aStoppingNodeSavesTheAcknowledgementsThatItsDiskHadRefused() {
+    Client first = consumer("sub");
+    keep(60, "one");
+    disk.fault = InlineStore.Fault.FULL;
+    acknowledge(first, "one");
+    disk.fault = InlineStore.Fault.NONE;
+    pair.ana.stop(pair.nowUs);
+    pair.runFor(100 * MS);
+    Kept kept = disk.replicas.of(GROUP).kept();
+    assertThat(new Unread("chat").next(kept, null, new Had(), 1000).entries()).hasSize(1);
+    assertThat(new Unread("sub").next(kept, null, new Had(), 1000).entries()).isEmpty();
   }
 
   @Test

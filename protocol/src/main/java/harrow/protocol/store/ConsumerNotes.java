@@ -9,9 +9,11 @@ import harrow.protocol.kept.Spans;
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 
@@ -66,9 +68,27 @@ record ConsumerNotes(Posts posts) {
     return byConsumer(feed).getOrDefault(idOf(consumer), new Spans());
   }
 
+  /**
+   * What one consumer has acknowledged of feeds that the disk does not hold, by {@link
+   * #idOf(Had.FeedName)}. It had those live, and they may yet be fetched.
+   */
+  Map<Long, Spans> ofAbsentFeeds(String consumer) {
+    Map<Long, Spans> numbers = new HashMap<>();
+    for (long feed : absentAmong(shelf().notes(NoteKinds.ACKNOWLEDGED))) {
+      if (byConsumer(feed).get(idOf(consumer)) instanceof Spans own) {
+        numbers.put(feed, own);
+      }
+    }
+    return numbers;
+  }
+
   SequencedMap<Long, Spans> byConsumer(Had.FeedName feed) {
+    return byConsumer(idOf(feed));
+  }
+
+  private SequencedMap<Long, Spans> byConsumer(long feed) {
     SequencedMap<Long, Spans> all = new LinkedHashMap<>();
-    if (shelf().note(NoteKinds.ACKNOWLEDGED, idOf(feed)) instanceof byte[] note) {
+    if (shelf().note(NoteKinds.ACKNOWLEDGED, feed) instanceof byte[] note) {
       for (Reader in = new Reader(note); in.remaining() > 0; ) {
         all.put(in.id(), Spans.read(in));
       }
@@ -93,18 +113,23 @@ record ConsumerNotes(Posts posts) {
   }
 
   private void sweep() {
-    Set<Long> stale = new HashSet<>(shelf().notes(NoteKinds.ACKNOWLEDGED));
-    if (stale.size() >= posts.feeds.all().size() + SPARE_FEEDS) {
-      posts.feeds.all().forEach(feed -> stale.remove(idOf(Had.FeedName.of(feed))));
-      stale.forEach(id -> shelf().removeNote(NoteKinds.ACKNOWLEDGED, id));
+    List<Long> noted = shelf().notes(NoteKinds.ACKNOWLEDGED);
+    if (noted.size() >= posts.feeds.all().size() + SPARE_FEEDS) {
+      absentAmong(noted).forEach(id -> shelf().removeNote(NoteKinds.ACKNOWLEDGED, id));
     }
+  }
+
+  private Set<Long> absentAmong(List<Long> feeds) {
+    Set<Long> absent = new HashSet<>(feeds);
+    posts.feeds.all().forEach(feed -> absent.remove(idOf(Had.FeedName.of(feed))));
+    return absent;
   }
 
   private GroupStorage shelf() {
     return posts.records.shelf;
   }
 
-  private static long idOf(Had.FeedName feed) {
+  static long idOf(Had.FeedName feed) {
     return idOf(feed.author() + "." + feed.nonce());
   }
 

@@ -3,7 +3,9 @@ package harrow.protocol.store;
 import harrow.protocol.kept.Cursor;
 import harrow.protocol.kept.FeedHeader;
 import harrow.protocol.kept.Spans;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,9 @@ public final class Unread {
 
   /** The part of that which a client that has resumed had itself. */
   private final Had own = new Had();
+
+  /** The consumer's word on feeds that were not on the disk. It joins the rest when they come. */
+  private final Map<Long, Spans> early = new HashMap<>();
 
   private @Nullable Cursor floor;
 
@@ -54,6 +59,7 @@ public final class Unread {
       posts.feeds.all().stream()
           .filter(feed -> !feed.isFile())
           .forEach(feed -> load(notes, Had.FeedName.of(feed)));
+      early.putAll(notes.ofAbsentFeeds(consumer));
       floor = loadPlace(notes);
     }
     had.addAll(more);
@@ -64,7 +70,13 @@ public final class Unread {
       sharedUpTo = posts.arrivals.resolve(resumed);
       start = sharedUpTo < posts.arrivals.resolve(floor) ? resumed : floor;
     }
-    PostReader.Page<Cursor> page = read(kept, after == null ? start : after, maxBytes, _ -> {});
+    PostReader.Page<Cursor> page =
+        read(kept, after == null ? start : after, maxBytes, this::takeEarly);
+    for (PostReader.Entry entry : page.entries()) {
+      if (entry instanceof PostReader.Message message) {
+        takeEarly(Had.FeedName.of(message.id()));
+      }
+    }
     long shared = sharedUpTo;
     page.entries()
         .removeIf(entry ->
@@ -72,6 +84,12 @@ public final class Unread {
                 && (Objects.requireNonNull(it.cursor()).arrival() > shared ? own : had)
                     .contains(it));
     return page;
+  }
+
+  private void takeEarly(Had.FeedName feed) {
+    if (!early.isEmpty() && early.remove(ConsumerNotes.idOf(feed)) instanceof Spans numbers) {
+      had.of(feed).addAll(numbers);
+    }
   }
 
   /** Saves a consumer's word that it has had those. */
