@@ -18,6 +18,7 @@
     <module>lab</module>
     <module>cli</module>
     <module>security</module>
+    <module>dev/store-hunt</module>
     <module>dev/alternatives/jgroups</module>
   </modules>
 

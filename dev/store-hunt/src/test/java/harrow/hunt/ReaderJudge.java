@@ -1,0 +1,145 @@
+package harrow.hunt;
+
+import static harrow.hunt.Finding.Rule.FALSE_GAP;
+import static harrow.hunt.Finding.Rule.LEAKED;
+import static harrow.hunt.Finding.Rule.NO_GAP;
+import static harrow.hunt.Finding.Rule.NO_MESSAGE;
+import static harrow.hunt.Finding.Rule.OUT_OF_ORDER;
+import static harrow.hunt.Finding.Rule.TOLD_TWICE;
+import static harrow.hunt.Finding.Rule.WRONG_ANSWER;
+
+import harrow.hunt.Fact.Change;
+import harrow.hunt.Fact.Reader;
+import harrow.hunt.History.Entry;
+import harrow.hunt.Messages.Message;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Judges what consumers and followers are told: all that is owed, once, in order, or a true gap.
+ */
+record ReaderJudge(History history, Messages messages, List<Finding> findings) {
+  void judge() {
+    for (String device : history.devices()) {
+      for (Reader reader : Reader.values()) {
+        judge(device, reader);
+      }
+    }
+  }
+
+  private void judge(String device, Reader reader) {
+    Map<String, Entry<?>> told = new HashMap<>();
+    Map<String, Entry<?>> had = reader == Reader.FOLLOWER ? told : new HashMap<>();
+    Map<String, Entry<?>> gaps = new HashMap<>();
+    Map<String, Message> newest = new HashMap<>();
+    for (Entry<?> entry : history.entries()) {
+      if (!entry.device().equals(device)) {
+        continue;
+      }
+      switch (entry.fact()) {
+        case Fact.Acknowledged it when reader == Reader.CONSUMER -> had.put(it.label(), entry);
+        case Fact.Told it when it.reader() == reader -> {
+          Message message = messages.get(it.label());
+          judgeRight(entry, it.id(), message);
+          Entry<?> before = told.get(it.label());
+          if (before != null && isRepeat(before, had.get(it.label()), entry)) {
+            findings.add(TOLD_TWICE.of("%s, and before %s", entry, before));
+          }
+          Message later = newest.merge(message.author(), message, ReaderJudge::later);
+          if (reader == Reader.FOLLOWER && before == null && precedes(message, later)) {
+            judgeOvertaken(message, told.get(later.label()), entry);
+          }
+          told.put(it.label(), entry);
+        }
+        case Fact.Gap it when it.reader() == reader -> {
+          for (String author : it.authors()) {
+            gaps.put(author, entry);
+            judgeGap(entry, author, had);
+          }
+        }
+        default -> {}
+      }
+    }
+    for (Message message : messages.all()) {
+      if (!told.containsKey(message.label()) && message.isOwedTo(device)) {
+        judgeUntold(message, device + "'s " + reader, gaps.get(message.author()));
+      }
+    }
+  }
+
+  private void judgeRight(Entry<?> told, String id, Message message) {
+    if (message.saved == null) {
+      return;
+    }
+    if (!message.saved.fact().id().equals(id)) {
+      findings.add(WRONG_ANSWER.of("%s has another id than %s", told, message.saved));
+    }
+    if (!history.happened(Change.STARTED, told.device(), message.saved)) {
+      findings.add(LEAKED.of("%s, which is older than that device", told));
+    }
+  }
+
+  private boolean isRepeat(Entry<?> before, Entry<?> had, Entry<?> again) {
+    return (before.client() == again.client() && history.lasts(before, again))
+        || isRemembered(had, again);
+  }
+
+  /** A follower's cursor outlasts a kill. An acknowledgement may not have reached the disk. */
+  private boolean isRemembered(Entry<?> had, Entry<?> at) {
+    return had != null
+        && history.lasts(had, at)
+        && (had.fact() instanceof Fact.Told
+            || !history.happened(Change.KILLED, had.device(), had, at));
+  }
+
+  private static Message later(Message known, Message next) {
+    return known.saved == null || precedes(known, next) ? next : known;
+  }
+
+  private static boolean precedes(Message one, Message other) {
+    return one.saved != null && other.saved != null && one.saved.isBefore(other.saved);
+  }
+
+  /** A message may be overtaken if no holder was within reach, or its author had lost it. */
+  private void judgeOvertaken(Message message, Entry<?> overtaker, Entry<?> told) {
+    Entry<Fact.View> view = history.viewAt(told.device(), overtaker);
+    boolean wasFollowing =
+        history.all(Fact.Following.class).stream()
+            .anyMatch(it -> it.client() == overtaker.client() && it.isBefore(overtaker));
+    if (wasFollowing
+        && !message.mayHaveExpired(overtaker)
+        && view != null
+        && history.lasts(message.asked, overtaker)
+        && !history.happened(Change.DATA_LOST, told.device(), message.asked, told)
+        && view.fact().devices().stream()
+            .anyMatch(it ->
+                history.isUnharmed(it, overtaker)
+                    && heldThroughout(it, message, view, overtaker))) {
+      findings.add(OUT_OF_ORDER.of("%s, after %s", told, overtaker));
+    }
+  }
+
+  private static boolean heldThroughout(
+      String device, Message message, Entry<?> view, Entry<?> until) {
+    return message.wasWith(device, device.equals(message.author()) ? until : view, until);
+  }
+
+  private void judgeGap(Entry<?> gap, String author, Map<String, Entry<?>> had) {
+    if (messages.all().stream()
+        .filter(it -> it.author().equals(author) && it.asked.isBefore(gap))
+        .filter(it -> it.mayHaveExpired(gap) || it.mayBeLost())
+        .allMatch(it -> isRemembered(had.get(it.label()), gap))) {
+      findings.add(FALSE_GAP.of("%s, which has missed nothing of %s", gap, author));
+    }
+  }
+
+  private void judgeUntold(Message message, String reader, Entry<?> lastGap) {
+    if (message.isCurrent(history.end())) {
+      findings.add(NO_MESSAGE.of("%s lacks %s", reader, message));
+    } else if (message.replacements().isEmpty()
+        && (lastGap == null || !message.mayHaveExpired(lastGap))) {
+      findings.add(NO_GAP.of("%s has heard nothing of %s", reader, message));
+    }
+  }
+}
