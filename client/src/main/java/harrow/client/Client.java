@@ -158,6 +158,14 @@ public final class Client implements AutoCloseable {
   }
 
   /**
+   * Fails unless the node says that the device belongs to the group. A program that joins again by
+   * itself should ask this first, so that it undoes no {@linkplain #resign resignation}.
+   */
+  public CompletableFuture<Void> checkBelongs(String group) {
+    return session.checkBelongs(group);
+  }
+
+  /**
    * Has the node read its credential again, and take it if it is a wider one.
    *
    * @return what the node is now granted, or a {@link HarrowException} if it refuses the credential

@@ -78,7 +78,13 @@ final class FileTransfers {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException();
     }
-    return keeping.ask(piece).whenComplete((_, _) -> window.release());
+    // However a piece fails, the message that stands for the file has yet to be sent.
+    return keeping
+        .ask(piece)
+        .exceptionallyCompose(failure ->
+            CompletableFuture.failedFuture(
+                new HarrowException(String.valueOf(failure.getMessage()), true)))
+        .whenComplete((_, _) -> window.release());
   }
 
   KeptFile download(

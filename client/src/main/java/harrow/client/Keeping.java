@@ -203,6 +203,13 @@ public final class Keeping {
     return ask(KeptWire.request("receipts", group).put("id", id)).thenApply(KeptWire::receipts);
   }
 
+  /** Whether a request failed since the node lacks the message, and not since it could not look. */
+  public static boolean isNotHeld(Throwable failure) {
+    return failure.getCause() instanceof Throwable cause
+        ? isNotHeld(cause)
+        : String.valueOf(failure.getMessage()).startsWith(NOT_HELD);
+  }
+
   /**
    * Says who has a message, at once and at each change, until all have it or the node no longer
    * does. {@link Subscription#ended} tells which.

@@ -110,6 +110,10 @@ final class Session {
     return askForList(Wire.request("resign").put("group", group));
   }
 
+  CompletableFuture<Void> checkBelongs(String group) {
+    return askForList(Wire.request("belongs").put("group", group)).thenAccept(_ -> {});
+  }
+
   CompletableFuture<List<String>> reload() {
     return askForList(Wire.request("reload"));
   }

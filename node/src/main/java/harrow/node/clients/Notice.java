@@ -60,7 +60,7 @@ public sealed interface Notice {
   /** The answer to {@link Request.Resign}, with some members that have noted it so far. */
   record Resigned(String group, @Nullable String ref, List<String> notedBy) implements Notice {}
 
-  /** The answer to {@link Request.Belong}. */
+  /** The answer to {@link Request.Belong}, and the yes to {@link Request.AskBelongs}. */
   record Belongs(String group, @Nullable String ref) implements Notice {}
 
   /** A request was not carried out. The connection stays usable. */

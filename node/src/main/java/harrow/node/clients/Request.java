@@ -43,6 +43,9 @@ public sealed interface Request {
   /** A client that joined in passing makes the device belong after all. */
   record Belong(String group, @Nullable String ref) implements Request {}
 
+  /** Asks whether the device belongs to the group, and changes nothing. */
+  record AskBelongs(String group, String ref) implements Request {}
+
   /** An empty view stands for any. */
   record Send(
       String group,

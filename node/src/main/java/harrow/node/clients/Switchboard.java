@@ -139,6 +139,11 @@ public final class Switchboard {
     switch (request) {
       case Request.Send send -> send(nowUs, session, send);
       case Request.Join join -> join(nowUs, session, join);
+      case Request.AskBelongs(String group, String ref) ->
+          session.tell(
+              protocol.belongs(group)
+                  ? new Notice.Belongs(group, ref)
+                  : new Notice.Rejected("this device does not belong to " + group, group, ref));
       case Request.Belong belong -> belong(nowUs, session, belong);
       case Request.Leave leave -> leave(nowUs, session, leave.group());
       case Request.ForStore(StoreRequest asked) when store != null ->

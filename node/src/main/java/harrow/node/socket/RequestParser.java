@@ -162,6 +162,7 @@ public final class RequestParser {
               new KeptParser(this).after());
       case "resign" -> new Request.Resign(group(), fields.containsKey("ref") ? ref() : null);
       case "belong" -> new Request.Belong(group(), fields.containsKey("ref") ? ref() : null);
+      case "belongs" -> new Request.AskBelongs(group(), ref());
       case "leave" -> new Request.Leave(group());
       case "put" -> new Request.ForStore(new StoreParser(this).put());
       case "watch" -> new Request.ForStore(new StoreRequest.Watch(group()));
@@ -173,7 +174,7 @@ public final class RequestParser {
       case "probe" -> new Request.Probe(Addresses.parse(string("address")));
       default ->
           throw new IllegalArgumentException(
-              "'op' must be join, leave, send, put, watch, claim, release, log, follow, ack, receipts, upload, download, cancel, belong, resign, status, reload, revoke or probe");
+              "'op' must be join, leave, send, put, watch, claim, release, log, follow, ack, receipts, upload, download, cancel, belong, belongs, resign, status, reload, revoke or probe");
     };
   }
 

@@ -121,6 +121,11 @@ public interface Protocol {
     return Status.Absence.UNKNOWN;
   }
 
+  /** Whether this device has joined that group and not resigned since, as far as its node knows. */
+  default boolean belongs(String group) {
+    return false;
+  }
+
   /** Whether this device was in that group before its node last started. */
   default boolean wasInEarlierRun(String group) {
     return false;

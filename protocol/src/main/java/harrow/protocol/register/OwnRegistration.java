@@ -164,6 +164,12 @@ final class OwnRegistration {
     return wish == Wish.LEAVE;
   }
 
+  boolean belongs() {
+    return !hasLeft()
+        && register.find(station.identity.name()) instanceof Registration latest
+        && latest.isJoin();
+  }
+
   boolean hasLeft() {
     return wish == Wish.LEAVE || (wish == Wish.NONE && heldLeave() != null);
   }

@@ -139,6 +139,10 @@ public final class Registrar implements Service {
     return open(group).leave();
   }
 
+  public boolean belongs(String group) {
+    return byGroup.get(group) instanceof Kept kept && kept.own.belongs();
+  }
+
   OwnRegistration open(String group) {
     return use(group).own;
   }
