@@ -13,7 +13,8 @@ A phone that has had no answer must try again, and the server must know whether 
 | **The phone notes the server's run and revision before its first try** | A line that was tried just before a restart ends "unknown", even if it never arrived |
 
 The last was chosen; the others were not built. The server sends a line only if it names the current run, and was first tried after the newest line that the server has forgotten.
-The page tries nothing while it knows that it is cut off, so lines that are typed during an outage are never in doubt.
+The page tries nothing while it knows that it is cut off, so lines that are typed during an outage are never in doubt. Nor is one that the server turned away ([B647](bugs/B647-turned-away-line-ends-unknown.md)).
+A try that got no answer stays in doubt. A browser does not say whether its request arrived, and a line's absence from the node's log proves nothing: it may have gone plainly, have expired, or have been on a disk that was replaced.
 
 ## Telling fifty phones
 
@@ -32,7 +33,7 @@ Each row is one run of `web/scripts/phones.py`, on two busy cores.
 
 The last row's two changes were not measured apart. A node loads one class of all this, the verb's, and the jar's index has grown by 29 kB.
 
-An outcome speaks only of its view. So the server asks the node who is missing *after* each outcome, and shows it only then. Outcomes within 100 ms share one question.
+An outcome speaks only of its view. The server first asked the node who is missing after each outcome. That was wrong, since the answer could be of a later view ([B646](bugs/B646-page-reads-an-outcome-with-a-later-view.md)). It now uses the list that comes with each view.
 
 ## Who spoke
 
@@ -43,4 +44,4 @@ A JSON envelope would have made `chat` and `sub` unreadable, or made each learn 
 `chat` keeps nothing unless told to. The page keeps for 24 hours, because its users cannot be expected to know that an order to an absent convoy is otherwise lost. It says so under the box that they type in.
 Kept lines are shown as they reach the node's disk, which is in their author's order: shown live, "turn back" could stand above a "cross the bridge" that was still being fetched. Urgent ones do not wait for that.
 
-The node can watch 256 messages' receipts for a client, and a long split leaves thousands owed. So the server asks about sixteen twice a second, half of them the newest, and only while a page is open.
+The node can watch 256 messages' receipts for a client, and a long split leaves thousands owed. So the server asks about sixteen twice a second, half of them the newest. Asking only while a page was open saved bytes, and made the last tally false ([B639](bugs/B639-never-confirmed-of-a-confirmed-line.md)).

@@ -72,7 +72,7 @@ public final class Page implements Site, AutoCloseable {
     desk = new Desk(settings.socket(), settings.groups(), settings.keep(), feed, thread, log);
     downloads = new Downloads(desk, thread);
     readers.start();
-    var _ = thread.scheduleWithFixedDelay(this::gatherReceipts, 0, RECEIPTS_MS, MILLISECONDS);
+    var _ = thread.scheduleWithFixedDelay(desk::gatherReceipts, 0, RECEIPTS_MS, MILLISECONDS);
   }
 
   /** Connects to the node. Takes the thread of the server that will serve the page. */
@@ -98,6 +98,8 @@ public final class Page implements Site, AutoCloseable {
       case "/api/feed" -> new Route(MOST_SMALL_BYTES, permit, asked -> follow(asked, person));
       case "/api/join" ->
           new Route(MOST_SMALL_BYTES, permit, explained(asked -> join(asked, person)));
+      case "/api/resume" ->
+          new Route(MOST_SMALL_BYTES, permit, explained(asked -> resume(asked, person)));
       case "/api/say" -> new Route(MOST_LINE_BYTES, permit, explained(asked -> say(asked, person)));
       case "/api/file" ->
           new Route(MOST_SMALL_BYTES, permit, explained(asked -> give(asked, person)));
@@ -152,6 +154,19 @@ public final class Page implements Site, AutoCloseable {
     exchange.reply(ACCEPTED, "joining");
   }
 
+  private void resume(Exchange exchange, Person person) throws Refusal {
+    desk.resume(
+        person,
+        parse(exchange, Wish.class).group(),
+        answer -> {
+          switch (answer) {
+            case JOINING -> exchange.reply(ACCEPTED, "joining");
+            case OUTSIDE -> exchange.reply(BAD_REQUEST, "somebody must ask to join it");
+            case NOT_NOW -> exchange.reply(SERVICE_UNAVAILABLE, "the node is away: try again");
+          }
+        });
+  }
+
   private void say(Exchange exchange, Person person) throws Refusal {
     if (desk.say(person, parse(exchange, Typed.class))) {
       exchange.reply(ACCEPTED, "the feed will say what becomes of it");
@@ -163,12 +178,6 @@ public final class Page implements Site, AutoCloseable {
   private void give(Exchange exchange, Person person) throws Refusal {
     Wanted wanted = parse(exchange, Wanted.class);
     downloads.serve(exchange, person, wanted.group(), wanted.id());
-  }
-
-  private void gatherReceipts() {
-    if (!readers.isEmpty()) {
-      desk.gatherReceipts();
-    }
   }
 
   private static Handler explained(Handler handler) {

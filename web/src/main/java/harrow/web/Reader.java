@@ -45,7 +45,9 @@ final class Reader {
     revision = feed.read(revision, person, BATCH_BYTES, batch);
     if (revision == feed.revision()) {
       ObjectNode live = JsonNodeFactory.instance.objectNode();
-      batch.writeBytes(line(live.put("type", "live").put("rev", revision)));
+      batch.writeBytes(
+          line(
+              live.put("type", "live").put("at", System.currentTimeMillis()).put("rev", revision)));
     }
     write(batch.toByteArray(), false);
   }

@@ -40,10 +40,6 @@ final class Readers {
     }
   }
 
-  boolean isEmpty() {
-    return all.isEmpty();
-  }
-
   void wake() {
     hasNews = true;
     if (!isTelling) {

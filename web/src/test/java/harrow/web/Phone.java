@@ -2,12 +2,14 @@ package harrow.web;
 
 import com.sun.security.auth.module.UnixSystem;
 import java.io.File;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.WebElement;
+import org.openqa.selenium.WindowType;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
@@ -51,6 +53,28 @@ final class Phone implements AutoCloseable {
     return this;
   }
 
+  String tab() {
+    return browser.getWindowHandle();
+  }
+
+  String openTab(String url) {
+    browser.switchTo().newWindow(WindowType.TAB).get(url);
+    return tab();
+  }
+
+  Phone switchTo(String tab) {
+    browser.switchTo().window(tab);
+    return this;
+  }
+
+  void closeOtherTabs() {
+    String own = tab();
+    browser.getWindowHandles().stream()
+        .filter(tab -> !tab.equals(own))
+        .forEach(tab -> browser.switchTo().window(tab).close());
+    switchTo(own);
+  }
+
   void reload() {
     browser.navigate().refresh();
   }
@@ -87,6 +111,35 @@ final class Phone implements AutoCloseable {
         """;
     Await.until("the button " + label, () -> run(focus, label), Boolean.TRUE::equals);
     browser.switchTo().activeElement().sendKeys(Keys.ENTER);
+  }
+
+  /** Two taps at one place, stamped 250 ms apart, with the page redrawn after each. */
+  void doubleTap(String label) {
+    String centre =
+        """
+        const { x, y, width, height } = [...document.querySelectorAll("button")]
+          .findLast((each) => each.innerText === arguments[0]).getBoundingClientRect();
+        return [x + width / 2, y + height / 2];
+        """;
+    awaitDrawing();
+    List<?> at = (List<?>) run(centre, label);
+    double nowS = System.currentTimeMillis() / 1000.0;
+    for (double timeS : List.of(nowS - 0.25, nowS)) {
+      for (String type : List.of("mousePressed", "mouseReleased")) {
+        Map<String, Object> event = new HashMap<>(Map.of("x", at.get(0), "y", at.get(1)));
+        event.putAll(Map.of("type", type, "button", "left", "clickCount", 1, "timestamp", timeS));
+        browser.executeCdpCommand("Input.dispatchMouseEvent", event);
+      }
+      awaitDrawing();
+    }
+  }
+
+  private void awaitDrawing() {
+    browser.executeAsyncScript("requestAnimationFrame(() => requestAnimationFrame(arguments[0]))");
+  }
+
+  String draft() {
+    return element("text").getDomProperty("value");
   }
 
   WebElement element(String id) {

@@ -15,15 +15,23 @@ import java.nio.file.Path;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Plays ana's node on a real socket, to reach cases that a real one seldom produces. */
 final class ScriptedNode implements AutoCloseable {
   final Path socket;
   final Queue<JsonNode> sends = new ConcurrentLinkedQueue<>();
-  volatile boolean complete = true;
+  final AtomicInteger follows = new AtomicInteger();
+  final AtomicInteger receiptsGiven = new AtomicInteger();
+
+  /** Fields of the status, each with its comma. */
+  volatile String revocations = "";
+
+  /** The fields of the one message in its log. */
+  volatile String logged = "";
 
   /**
-   * The fields of every answer about receipts, each with its comma. Without any, it is an error.
+   * The fields of every answer about receipts, each with its comma. Without any, it is not held.
    */
   volatile String receipts = "";
 
@@ -31,6 +39,7 @@ final class ScriptedNode implements AutoCloseable {
   private SocketChannel client;
   private String members = "'ana/1','ben/1','cho/1'";
   private String missing = "";
+  private boolean complete = true;
   private JsonNode following;
   private int view;
   private int seq;
@@ -59,21 +68,42 @@ final class ScriptedNode implements AutoCloseable {
   }
 
   private synchronized void answer(JsonNode request) throws IOException {
-    switch (request.path("op").asText()) {
+    String op = request.path("op").asText();
+    if (request.path("group").asText().equals("medics")) {
+      if (op.equals("join")) {
+        say("{'event':'view','group':'medics','view':'m','me':'ana/1','members':['ana/1']}");
+      }
+      return;
+    }
+    String ref = "'ref':" + request.get("ref");
+    switch (op) {
       case "status" ->
           say(
-              ("{'event':'status','node':'ana','grants':['ops','medics'],'groups':[{'group':'ops',"
+              ("{'event':'status','node':'ana',%s'grants':['ops','medics'],'groups':[{'group':'ops',"
                       + "'phase':'open','view':'v%d','members':[%s],'missing':[%s],"
                       + "'missing_complete':%s}]}")
-                  .formatted(view, members, missing, complete));
+                  .formatted(revocations, view, members, missing, complete));
       case "join" -> install(members, missing);
-      case "send" -> sends.add(request);
+      case "send", "upload" -> sends.add(request);
       case "follow" -> {
         following = request.get("ref");
         tellFollower("log_end", "'cursor':'1'");
+        follows.incrementAndGet();
       }
-      case "receipts" ->
-          tell(receipts.isEmpty() ? "error" : "receipts", receipts + "'ref':" + request.get("ref"));
+      case "log" -> {
+        tell("logged", ref + "," + logged);
+        tell("log_end", ref);
+      }
+      case "belongs" -> tell("belongs", ref);
+      case "receipts" -> {
+        String fields = receipts;
+        if (fields.isEmpty()) {
+          tell("error", ref + ",'reason':'this node holds no message of that id'");
+        } else {
+          tell("receipts", fields + ref);
+          receiptsGiven.incrementAndGet();
+        }
+      }
       default -> {}
     }
   }
@@ -83,7 +113,17 @@ final class ScriptedNode implements AutoCloseable {
     this.missing = missing;
     view++;
     seq = 0;
-    tell("view", "'me':'ana/1','members':[" + members + "]");
+    tell("view", "'me':'ana/1','members':[" + members + "]," + absence());
+  }
+
+  synchronized void correct(String missing, boolean complete) throws IOException {
+    this.missing = missing;
+    this.complete = complete;
+    tell("missing", absence());
+  }
+
+  private String absence() {
+    return "'missing':[%s],'missing_complete':%s".formatted(missing, complete);
   }
 
   JsonNode nextSend() {
@@ -114,6 +154,13 @@ final class ScriptedNode implements AutoCloseable {
         "'id':'%s','from':'ana','proved':true,'expires_ms':%d,'text':%s"
             .formatted(id, expiresMs, send.get("text")));
     return send;
+  }
+
+  /** Tells the follower of a proved message that has an hour left. */
+  void log(String id, String from, String fields) throws IOException {
+    tellFollower(
+        "logged",
+        "'id':'%s','from':'%s','proved':true,'expires_ms':3600000,%s".formatted(id, from, fields));
   }
 
   synchronized void tellFollower(String event, String fields) throws IOException {

@@ -3,38 +3,12 @@ package harrow.web;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import harrow.testing.Ports;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 /** What a real browser shows for each thing that a node can say. */
-@Timeout(200)
-class WordsIT {
-  @AutoClose private static final Phone phone = new Phone();
-
-  private ScriptedNode node;
-  private Served served;
-
-  @BeforeEach
-  void openThePage(@TempDir Path directory) throws Exception {
-    node = new ScriptedNode(directory);
-    served = Served.on(Ports.claim(), node, Duration.ZERO, Door.OPEN);
-    phone.open(served.url()).headline("All 3 devices in touch", "ben and cho can hear you.");
-  }
-
-  @AfterEach
-  void close() throws Exception {
-    served.close();
-    node.close();
-  }
-
+class WordsIT extends AtAScriptedNode {
   @Test
   void aLineSaysAllOnlyWhenNobodyCanBeMissing() throws Exception {
     phone.say("first");
@@ -47,7 +21,7 @@ class WordsIT {
     node.end(node.echo(), "'result':'partial','missing':['cho/1']");
     phone.row("second", "Partial: reached 2 of 3 devices", "Missing cho. Delivered to ben.");
 
-    node.complete = false;
+    node.correct("", false);
     phone.say("third");
     node.end(node.echo(), "'result':'stable'");
     phone.row("third", "Reached 3 devices; others may be missing");
@@ -68,6 +42,55 @@ class WordsIT {
     node.install("'ana/1','ben/1','cho/1'", "");
     node.end(send, "'result':'stable','view':'v2'");
     phone.row("hold the bridge", "Reached 2 of 3 devices", "Missing cho.");
+  }
+
+  @Test
+  void anOutcomeIsReadWithWhoWasMissingFromItsOwnView() throws Exception {
+    node.install("'ana/1','ben/1'", "'cho'");
+    phone.say("hold the bridge");
+    JsonNode send = node.echo();
+    node.install("'ana/1','ben/1','dev/1'", "");
+    phone.headline("ben and dev can hear you");
+    node.end(send, "'result':'stable','view':'v2'");
+    assertThat(phone.row("hold the bridge", "Reached")).contains("2 of 3 devices", "Missing cho.");
+  }
+
+  @Test
+  void aLineIsWithAllOnceTheNodeKnowsThatNobodyElseBelongs() throws Exception {
+    startKeeping();
+    node.install("'ana/1','ben/1'", "'cho'");
+    node.correct("'cho'", false);
+    node.receipts = "'stored':['ana','ben','cho'],";
+    phone.say("hold");
+    node.end(node.keep("ana.1", 3_600_000), "'result':'stable'");
+    phone.row("hold", "Saved on 3 devices; others may be missing");
+    node.install("'ana/1','ben/1','cho/1'", "");
+    node.correct("", true);
+    phone.row("hold", "Saved on all 3 devices");
+  }
+
+  @Test
+  void receiptsAreGatheredWhileNoPageIsOpen() throws Exception {
+    phone.open("about:blank");
+    served.close();
+    int before = node.follows.get();
+    startTheServer(Duration.ofHours(1));
+    Await.until("the follower", node.follows::get, count -> count > before);
+    node.receipts = "'stored':['ana','ben','cho'],";
+    node.log("ana.1", "ana", "'text':'hold'");
+    Await.until("a question", node.receiptsGiven::get, count -> count > 0);
+    node.receipts = "";
+    phone.open(served.url()).row("hold", "Saved on all 3 devices");
+  }
+
+  @Test
+  void anOldTallyDoesNotSayWhoNeverConfirmed() throws Exception {
+    node.receipts = "'stored':['ana','ben'],'waiting':['cho'],";
+    node.log("ana.1", "ana", "'text':'hold'");
+    phone.row("hold", "Still owed to cho");
+    node.receipts = "";
+    assertThat(phone.row("hold", "No longer kept"))
+        .contains("It was with ana and ben. It is not known who else got it.");
   }
 
   @Test
@@ -159,13 +182,6 @@ class WordsIT {
     assertThat(plain.has("keep_s")).isFalse();
     node.end(plain, "'result':'stable'");
     phone.row("all well", "Not kept for those who are away: the disk is full.", "Reached all 3");
-  }
-
-  private void startKeeping() throws Exception {
-    served.close();
-    served = Served.on(served.port(), node, Duration.ofHours(1), Door.OPEN);
-    phone.shows("footer", "Lines are kept for 60 min.");
-    phone.headline("All 3 devices in touch");
   }
 
   @Test

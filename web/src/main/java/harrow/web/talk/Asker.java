@@ -8,7 +8,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
 
-/** Asks the node for its status, which alone says who is missing: now and then, and on demand. */
+/** Asks the node for its status, which also shows that it is alive: now and then, and on demand. */
 final class Asker {
   private static final int EVERY_MS = 2000;
 

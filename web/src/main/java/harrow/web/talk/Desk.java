@@ -24,6 +24,13 @@ import java.util.function.Consumer;
 
 /** The one client of the node, on behalf of all pages. Make and call it on its thread. */
 public final class Desk implements AutoCloseable {
+  /** What comes of a page's asking to go back into a group. */
+  public enum Resumption {
+    JOINING,
+    OUTSIDE,
+    NOT_NOW
+  }
+
   /** Beyond this many, events wait in the node, which reports a gap if it has to drop us. */
   private static final int MOST_QUEUED_EVENTS = 256;
 
@@ -58,7 +65,8 @@ public final class Desk implements AutoCloseable {
     state = new NodeState(feed);
     posts = new Posts(feed);
     asker = new Asker(client, thread, this::onStatus, () -> state.become(Health.SILENT));
-    handover = new Handover(client, keep, thread, asker);
+    handover = new Handover(client, keep, thread);
+    client.onAbsence(absence -> pass(() -> room(absence.group()).onAbsence(absence)));
     only.forEach(group -> join(room(group)));
   }
 
@@ -85,7 +93,8 @@ public final class Desk implements AutoCloseable {
   }
 
   private void join(Room room) {
-    if (!room.isFollowed) {
+    if (!room.isListenedTo) {
+      listen(room);
       follow(room);
     }
     room.presence.enter(Phase.JOINING, "");
@@ -102,6 +111,34 @@ public final class Desk implements AutoCloseable {
                   }
                 },
                 thread);
+  }
+
+  /** Goes back into a group that an earlier run was in, unless the device has left it since. */
+  public void resume(Person person, String group, Consumer<Resumption> answer) {
+    Names.checkGroup(group);
+    if (!person.mayUse(group) || !(only.isEmpty() || only.contains(group))) {
+      answer.accept(Resumption.OUTSIDE);
+      return;
+    }
+    var _ =
+        client
+            .checkBelongs(group)
+            .whenCompleteAsync(
+                (_, failure) -> {
+                  if (grants.isEmpty() || state.health() != Health.UP) {
+                    answer.accept(Resumption.NOT_NOW);
+                  } else if (failure == null && mayAskFor(person, group)) {
+                    joinIfOffered(group);
+                    answer.accept(Resumption.JOINING);
+                  } else {
+                    answer.accept(Resumption.OUTSIDE);
+                  }
+                },
+                thread);
+  }
+
+  private boolean mayAskFor(Person person, String group) {
+    return person.isOperator() || rooms.containsKey(group);
   }
 
   /**
@@ -123,7 +160,7 @@ public final class Desk implements AutoCloseable {
     return true;
   }
 
-  /** Asks who has the lines that are still owed. That costs bytes, so call it only for readers. */
+  /** Asks who has the lines that are still owed. The node forgets that when they expire. */
   public void gatherReceipts() {
     rooms.values().forEach(room -> room.tallies.ask());
   }
@@ -164,13 +201,21 @@ public final class Desk implements AutoCloseable {
   @Override
   public void close() {
     client.close();
-    thread.execute(handover::close);
   }
 
+  /** From the start in every run, so no stop loses a line. Rooms and pages know each by its id. */
   private void follow(Room room) {
     room.isFollowed = true;
-    Consumer<KeptEvent> toRoom = event -> pass(() -> room.onKept(event, node()));
-    var _ = client.keeping().follow(room.group, "", toRoom);
+    var _ =
+        client
+            .keeping()
+            .follow(room.group, "", event -> pass(() -> room.onKept(event, node())))
+            .ended()
+            .whenCompleteAsync((_, _) -> room.isFollowed = false, thread);
+  }
+
+  private void listen(Room room) {
+    room.isListenedTo = true;
     client
         .keeping()
         .listen(
@@ -178,7 +223,7 @@ public final class Desk implements AutoCloseable {
             "harrow web",
             event -> {
               if (event instanceof KeptEvent.Live) {
-                toRoom.accept(event);
+                pass(() -> room.onKept(event, node()));
               }
             });
   }
@@ -202,7 +247,7 @@ public final class Desk implements AutoCloseable {
       case Event.Connected _ -> asker.ask();
       case Event.Disconnected _ -> state.become(Health.DOWN);
       case Event.View view -> {
-        room(view.group()).presence.install(view);
+        room(view.group()).onView(view);
         asker.ask();
       }
       case Event.Gap gap -> {
@@ -224,7 +269,6 @@ public final class Desk implements AutoCloseable {
     } else {
       room.presence.enter(left.nodeWentAway() ? Phase.JOINING : Phase.CLOSED, left.reason());
     }
-    room.sending.settle(room.presence);
   }
 
   private void onStatus(Status status) {
@@ -234,12 +278,19 @@ public final class Desk implements AutoCloseable {
     if (only.isEmpty()) {
       discover(status);
     }
+    List<String> revoked =
+        status.revoked().stream().filter(name -> !status.reissued().containsKey(name)).toList();
     for (Status.Group group : status.groups()) {
       if (rooms.get(group.group()) instanceof Room room) {
-        room.onStatus(group);
+        room.onStatus(group, revoked);
       }
     }
-    rooms.values().forEach(room -> room.sending.settle(room.presence));
+    for (Room room : rooms.values()) {
+      room.proofs.review(status.revokedUpTo());
+      if (room.isListenedTo && !room.isFollowed) {
+        follow(room);
+      }
+    }
   }
 
   /** A join makes the device belong, so unasked it joins only where the device belongs already. */

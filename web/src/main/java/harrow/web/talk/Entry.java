@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import harrow.client.KeptMessage;
 import harrow.web.people.Person;
+import java.util.stream.Stream;
 
 /** One row of a group's transcript: a line that somebody said, or a note of what happened. */
 final class Entry implements Item {
@@ -32,12 +33,20 @@ final class Entry implements Item {
   }
 
   static Entry line(KeptMessage message) {
+    return line(message, message.id());
+  }
+
+  static Entry line(KeptMessage message, String key) {
     Speech speech = Speech.of(message.payload());
-    Entry line = line(message.group(), message.id(), message.from(), message.proved(), speech);
+    Entry line = line(message.group(), key, message.from(), message.proved(), speech);
     line.fields.put("kept", true).put("at", message.received().toEpochMilli());
     if (message.late()) {
       line.fields.put("lateFrom", message.sent().toEpochMilli());
     }
+    message
+        .key()
+        .ifPresent(subject ->
+            line.fields.put("subject", subject).put("sentAt", message.sent().toEpochMilli()));
     message
         .file()
         .ifPresent(file ->
@@ -51,9 +60,22 @@ final class Entry implements Item {
     return note;
   }
 
+  String device() {
+    return fields.path("device").asText();
+  }
+
+  boolean isProved() {
+    return fields.path("proved").asBoolean();
+  }
+
+  boolean saysTheSameAs(Entry other) {
+    return Stream.of("device", "person", "urgent", "waitedMin", "text", "subject", "file")
+        .allMatch(field -> fields.path(field).equals(other.fields.path(field)));
+  }
+
   /** A member can object to any message, but can disown only an unproved one in its own name. */
   boolean canBeDisownedBy(String device) {
-    return !fields.path("proved").asBoolean() && fields.path("device").asText().equals(device);
+    return !isProved() && device().equals(device);
   }
 
   @Override

@@ -29,16 +29,15 @@ record Fate(
   static final Fate FORGOTTEN = new Fate("forgotten", null, null, false, null);
 
   /**
-   * An outcome speaks only of its view, and may come after a heal. So this also takes everyone who
-   * was here or missing at some time after the outcome, and whether the node knew them all.
+   * Takes those who were missing from the outcome's own view, and whether the node knew them all.
    */
-  static Fate of(Outcome outcome, Collection<String> everyone, boolean complete) {
+  static Fate of(Outcome outcome, Collection<String> away, boolean complete) {
     return switch (outcome) {
       case Outcome.Refused(String reason) -> new Fate("refused", null, null, false, reason);
       case Outcome.Unknown(boolean proved) -> new Fate("unknown", null, null, proved, null);
       case Outcome.Confirmed sent -> {
         Set<String> reached = Presence.names(sent.reached());
-        Set<String> missing = new TreeSet<>(everyone);
+        Set<String> missing = new TreeSet<>(away);
         missing.removeAll(reached);
         sent.missing().stream().map(Member::name).forEach(missing::add);
         String result = sent instanceof Outcome.Stable ? "stable" : "partial";

@@ -9,69 +9,72 @@ import harrow.client.Send;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 
 /** Gives the node a line that a page has handed in: to be kept if it can be, and else plainly. */
-final class Handover implements AutoCloseable {
-  /** A kept send may wait for room, so each kind has a thread. {@link Sending} bounds its queue. */
-  private enum Lane {
-    URGENT,
-    NORMAL,
-    PHOTO
-  }
+final class Handover {
+  /** The lines that must keep their order. {@link Sending} bounds how many wait in one. */
+  private record Lane(String person, String group, Priority priority) {}
 
-  private final Map<Lane, ExecutorService> lanes = new EnumMap<>(Lane.class);
+  private final Map<Lane, CompletableFuture<?>> lastInLane = new HashMap<>();
   private final Client client;
   private final Duration keep;
   private final Executor thread;
-  private final Asker asker;
 
-  Handover(Client client, Duration keep, Executor thread, Asker asker) {
+  Handover(Client client, Duration keep, Executor thread) {
     this.client = client;
     this.keep = keep;
     this.thread = thread;
-    this.asker = asker;
   }
 
   void send(Room room, Post post, Typed typed) {
     Speech speech = new Speech(post.author.name(), typed.urgent(), typed.waitedMin(), typed.text());
     Priority priority = typed.urgent() ? Priority.URGENT : Priority.NORMAL;
     Send send = Send.of(room.group, speech.payload()).withPriority(priority);
-    boolean hasPhoto = typed.photo().length > 0;
     room.sending.began(post);
     if (keep.isPositive()) {
-      Lane lane = hasPhoto ? Lane.PHOTO : typed.urgent() ? Lane.URGENT : Lane.NORMAL;
-      var _ =
-          CompletableFuture.completedFuture(send)
-              .thenComposeAsync(_ -> keep(send, typed.photo()), threadOf(lane))
-              .whenCompleteAsync(
-                  (saved, failure) -> {
-                    if (failure == null) {
-                      room.sending.kept(post, saved.id());
-                      await(room, post, saved.outcome());
-                    } else {
-                      notKept(room, post, send, hasPhoto, rootOf(failure));
-                    }
-                  },
-                  thread);
-    } else if (hasPhoto) {
-      end(room, post, new Outcome.Refused("this page keeps nothing, so it sends no photos"));
+      Lane lane = new Lane(post.author.name(), room.group, priority);
+      inTurn(lane, () -> keep(room, post, send, typed.photo()));
+    } else if (typed.photo().length > 0) {
+      room.sending.ended(
+          post, new Outcome.Refused("this page keeps nothing, so it sends no photos"));
     } else {
       sendPlainly(room, post, send);
     }
   }
 
-  @Override
-  public void close() {
-    lanes.values().forEach(ExecutorService::shutdown);
+  /** A line has its place only once it is saved, photo and all, or has gone plainly instead. */
+  private void inTurn(Lane lane, Supplier<CompletableFuture<Saved>> step) {
+    CompletableFuture<?> done =
+        lastInLane
+            .getOrDefault(lane, CompletableFuture.completedFuture(lane))
+            .handle((_, _) -> lane)
+            .thenComposeAsync(_ -> step.get(), thread);
+    lastInLane.put(lane, done);
+    var _ = done.whenCompleteAsync((_, _) -> lastInLane.remove(lane, done), thread);
   }
 
-  private CompletableFuture<Saved> keep(Send send, byte[] photo) {
+  private CompletableFuture<Saved> keep(Room room, Post post, Send send, byte[] photo) {
+    return CompletableFuture.completedFuture(send)
+        .thenComposeAsync(_ -> save(send, photo), Thread::startVirtualThread)
+        .whenCompleteAsync(
+            (saved, failure) -> {
+              if (failure == null) {
+                room.sending.kept(post, saved.id());
+                await(room, post, saved.outcome());
+              } else {
+                notKept(room, post, send, photo.length > 0, rootOf(failure));
+              }
+            },
+            thread);
+  }
+
+  /** It may wait for room, and for an upload. */
+  private CompletableFuture<Saved> save(Send send, byte[] photo) {
     if (photo.length == 0) {
       return client.keeping().send(send, keep);
     }
@@ -87,9 +90,9 @@ final class Handover implements AutoCloseable {
   /** A full disk must not silence people. What was refused never left, so this repeats nothing. */
   private void notKept(Room room, Post post, Send send, boolean hasPhoto, Throwable why) {
     if (!(why instanceof HarrowException known && known.isRefusal())) {
-      end(room, post, new Outcome.Unknown());
+      room.sending.ended(post, new Outcome.Unknown());
     } else if (hasPhoto) {
-      end(room, post, new Outcome.Refused(String.valueOf(why.getMessage())));
+      room.sending.ended(post, new Outcome.Refused(String.valueOf(why.getMessage())));
     } else {
       post.notKeptBecause = why.getMessage();
       sendPlainly(room, post, send);
@@ -102,21 +105,7 @@ final class Handover implements AutoCloseable {
   }
 
   private void await(Room room, Post post, CompletableFuture<Outcome> outcome) {
-    var _ = outcome.thenAcceptAsync(result -> end(room, post, result), thread);
-  }
-
-  private void end(Room room, Post post, Outcome outcome) {
-    room.sending.ended(post, outcome);
-    if (room.presence.isMember()) {
-      asker.ask();
-    } else {
-      room.sending.settle(room.presence);
-    }
-  }
-
-  private Executor threadOf(Lane lane) {
-    return lanes.computeIfAbsent(
-        lane, _ -> Executors.newSingleThreadExecutor(Thread.ofVirtual().factory()));
+    var _ = outcome.thenAcceptAsync(result -> room.sending.ended(post, result), thread);
   }
 
   private static Throwable rootOf(Throwable failure) {

@@ -14,7 +14,7 @@ final class Post implements Item {
   /** Its place in the transcript, once the node has delivered it. */
   @Nullable String lineKey;
 
-  /** Whether it is on the node's disk, so that the phone need not hold it. */
+  /** Whether it is on the node's disk. */
   boolean isKept;
 
   @Nullable String notKeptBecause;

@@ -1,9 +1,9 @@
 package harrow.web.talk;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import harrow.client.Absence;
 import harrow.client.Event;
 import harrow.client.Member;
-import harrow.client.Status;
 import harrow.web.people.Person;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -40,6 +40,7 @@ final class Presence implements Item {
   private String keyId = "";
   private Set<String> here = Set.of();
   private Set<String> away = Set.of();
+  private List<String> passing = List.of();
   private boolean complete;
 
   Presence(String group, Feed feed) {
@@ -71,6 +72,12 @@ final class Presence implements Item {
     return all;
   }
 
+  Set<String> belonging() {
+    Set<String> all = everyone();
+    passing.forEach(all::remove);
+    return all;
+  }
+
   void enter(Phase next, String why) {
     phase = next;
     reason = why;
@@ -84,7 +91,7 @@ final class Presence implements Item {
     }
   }
 
-  /** Until the node has been asked, whoever has gone counts as away, and more may be. */
+  /** Until the node knows better, whoever has gone counts as away, and more may be. */
   void install(Event.View next) {
     away = everyone();
     here = names(next.members());
@@ -95,12 +102,13 @@ final class Presence implements Item {
     enter(Phase.OPEN, "");
   }
 
-  /** Returns whether the status was of the current view. */
-  boolean learn(Status.Group status) {
-    if (!isMember() || !status.view().equals(view)) {
+  /** Returns whether it was of the current view. */
+  boolean learn(Absence absence) {
+    if (!isMember() || !absence.view().equals(view)) {
       return false;
     }
-    Set<String> missing = new TreeSet<>(status.missing());
+    passing = absence.passing();
+    Set<String> missing = new TreeSet<>(absence.missing());
     boolean newEra =
         !(eras.peekLast() instanceof Era last
             && last.here() == here.size()
@@ -111,9 +119,9 @@ final class Presence implements Item {
         eras.removeFirst();
       }
     }
-    if (newEra || !missing.equals(away) || complete != status.missingComplete()) {
+    if (newEra || !missing.equals(away) || complete != absence.complete()) {
       away = missing;
-      complete = status.missingComplete();
+      complete = absence.complete();
       feed.publish(this);
     }
     return true;

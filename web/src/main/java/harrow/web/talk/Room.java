@@ -1,11 +1,13 @@
 package harrow.web.talk;
 
+import harrow.client.Absence;
 import harrow.client.Event;
 import harrow.client.Keeping;
 import harrow.client.KeptEvent;
 import harrow.client.KeptMessage;
 import harrow.client.Status;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
@@ -18,10 +20,13 @@ final class Room {
   final Sending sending;
   final Transcript transcript;
   final Tallies tallies;
+  final Proofs proofs;
+  boolean isListenedTo;
   boolean isFollowed;
 
   private final Feed feed;
   private @Nullable Set<String> known;
+  private @Nullable Absence latestAbsence;
   private boolean hasBegun;
   private boolean diskHasFailed;
 
@@ -31,18 +36,17 @@ final class Room {
     presence = new Presence(group, feed);
     transcript = new Transcript(feed);
     sending = new Sending(posts, transcript);
-    tallies = new Tallies(keeping, transcript, thread);
+    tallies = new Tallies(keeping, transcript, presence, thread);
+    proofs = new Proofs(group, transcript, keeping, thread);
   }
 
   void onKept(KeptEvent event, String node) {
     switch (event) {
       case KeptEvent.Arrived arrived -> place(arrived.message(), node);
-      case KeptEvent.Live(Event.Message delivery, KeptMessage message) -> {
-        // Otherwise it waits for the disk, which puts it after its author's earlier lines.
-        if (message.proved() && (diskHasFailed || Speech.of(message.payload()).urgent())) {
+      case KeptEvent.Live(Event.Message _, KeptMessage message) -> {
+        // Any other waits for the follower, which puts it after its author's earlier lines.
+        if (message.proved() && Speech.of(message.payload()).urgent()) {
           place(message, node);
-        } else if (diskHasFailed) {
-          onMessage(delivery, node);
         }
       }
       case KeptEvent.Expired expired -> note("expired", expired.authors());
@@ -63,15 +67,29 @@ final class Room {
   }
 
   private void place(KeptMessage message, String node) {
-    if (transcript.find(message.id()) != null) {
+    Entry line = Entry.line(message);
+    if (transcript.find(line.key) instanceof Entry shown) {
+      if (message.proved() && !shown.isProved()) {
+        prove(shown, Entry.line(message, line.key + " proved"));
+      }
       return;
     }
-    Entry line = Entry.line(message);
     transcript.add(line);
     if (message.from().equals(node)) {
       sending.recogniseKept(line);
       tallies.add(message);
     }
+  }
+
+  /** A live copy that the disk could not take may have been another member's, under that id. */
+  private void prove(Entry shown, Entry genuine) {
+    if (shown.saysTheSameAs(genuine)) {
+      shown.fields.put("proved", true);
+    } else if (transcript.find(genuine.key) == null) {
+      shown.fields.put("forged", true);
+      transcript.add(genuine);
+    }
+    transcript.changed(shown);
   }
 
   private void begin() {
@@ -109,13 +127,35 @@ final class Room {
     }
   }
 
-  void onStatus(Status.Group status) {
-    if (!presence.learn(status)) {
+  /** It comes just before its view, and again at each correction. */
+  void onAbsence(Absence absence) {
+    latestAbsence = absence;
+    sending.learn(absence);
+    presence.learn(absence);
+  }
+
+  void onView(Event.View view) {
+    presence.install(view);
+    if (latestAbsence instanceof Absence absence && absence.complete()) {
+      presence.learn(absence);
+    }
+  }
+
+  void onStatus(Status.Group status, List<String> revoked) {
+    Absence absence =
+        new Absence(
+            group, status.view(), status.missing(), status.missingComplete(), status.passing());
+    if (!presence.learn(absence)) {
       return;
     }
+    sending.learn(absence);
     Set<String> everyone = presence.everyone();
     if (known instanceof Set<String> before) {
       noteAny("joined", Presence.names(status.members()), before);
+      Set<String> thrownOut = new HashSet<>(revoked);
+      thrownOut.retainAll(before);
+      before.removeAll(thrownOut);
+      noteAny("revoked", thrownOut, everyone);
       noteAny("left", before, everyone);
     }
     known = everyone;

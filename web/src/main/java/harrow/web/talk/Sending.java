@@ -1,18 +1,37 @@
 package harrow.web.talk;
 
+import harrow.client.Absence;
 import harrow.client.Outcome;
 import harrow.client.Payload;
 import harrow.web.people.Person;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Follows the lines typed for one group, from the node's taking them to their outcomes. */
 final class Sending {
   /** So that one phone cannot fill the client's window. Further lines wait on the phone. */
   private static final int MOST_OPEN_EACH = 32;
+
+  /** An outcome may name a view that has been replaced. Of one that is older, nothing is sure. */
+  private static final int MOST_VIEWS = 16;
+
+  /** Who was missing from a line's view: all whom the node has named since its outcome. */
+  private record Reach(Post post, Outcome.Confirmed outcome, List<String> away, boolean complete) {
+    Reach correctedBy(Absence absence) {
+      List<String> all =
+          Set.copyOf(away).containsAll(absence.missing())
+              ? away
+              : Stream.concat(away.stream(), absence.missing().stream()).distinct().toList();
+      return new Reach(post, outcome, all, complete || absence.complete());
+    }
+  }
 
   private final Posts posts;
   private final Transcript transcript;
@@ -24,8 +43,10 @@ final class Sending {
   /** Kept sends that the node has yet to tell of, by their ids. Overflow forgets the oldest. */
   private final SequencedMap<String, Post> untold = new LinkedHashMap<>();
 
-  /** Outcomes that are not shown until the node has said who is missing. */
-  private final Map<Post, Outcome> ended = new LinkedHashMap<>();
+  private final SequencedMap<String, Absence> absenceByView = new LinkedHashMap<>();
+
+  /** Of the latest view, which the node may yet correct. Overflow forgets the oldest. */
+  private final Deque<Reach> correctable = new ArrayDeque<>();
 
   Sending(Posts posts, Transcript transcript) {
     this.posts = posts;
@@ -94,22 +115,44 @@ final class Sending {
     posts.changed(post);
   }
 
-  void ended(Post post, Outcome outcome) {
-    unheard.remove(post);
-    ended.put(post, outcome);
+  private void show(Post post, Fate fate) {
+    if (!fate.equals(post.fate)) {
+      post.fate = fate;
+      show(post);
+    }
   }
 
-  /** Shows the outcomes that have come, by what the node has said since. */
-  void settle(Presence presence) {
-    if (ended.isEmpty()) {
+  void ended(Post post, Outcome outcome) {
+    unheard.remove(post);
+    open.remove(post);
+    if (outcome instanceof Outcome.Confirmed sent
+        && absenceByView.get(sent.view()) instanceof Absence absence) {
+      settle(new Reach(post, sent, absence.missing(), absence.complete()));
+    } else {
+      show(post, Fate.of(outcome, List.of(), false));
+    }
+  }
+
+  /** Takes the node's word on who is missing from its latest view. */
+  void learn(Absence absence) {
+    if (absence.equals(absenceByView.put(absence.view(), absence))) {
       return;
     }
-    Set<String> everyone = presence.everyone();
-    ended.forEach((post, outcome) -> {
-      open.remove(post);
-      post.fate = Fate.of(outcome, everyone, presence.isComplete());
-      show(post);
-    });
-    ended.clear();
+    if (absenceByView.size() > MOST_VIEWS) {
+      absenceByView.pollFirstEntry();
+    }
+    List<Reach> earlier = List.copyOf(correctable);
+    correctable.clear();
+    earlier.stream()
+        .filter(reach -> reach.outcome.view().equals(absence.view()))
+        .forEach(reach -> settle(reach.correctedBy(absence)));
+  }
+
+  private void settle(Reach reach) {
+    correctable.add(reach);
+    if (correctable.size() > Posts.MOST_REMEMBERED) {
+      correctable.removeFirst();
+    }
+    show(reach.post, Fate.of(reach.outcome, reach.away, reach.complete));
   }
 }

@@ -22,13 +22,19 @@ public record Speech(String person, boolean urgent, int waitedMin, String text) 
           "\\[(?!])(?:(urgent)%1$s)?(?:from (%2$s)%1$s)?(?:typed (\\d{1,9}) min earlier)?] "
               .formatted(NEXT, Person.NAME));
 
+  /** It goes before text that would otherwise be read as a label, or as such a text's escape. */
+  private static final String NO_LABEL = "[] ";
+
+  private static final Pattern LIKE_A_LABEL = Pattern.compile("(?:\\[] )*+" + LABEL);
+
   static Speech of(Payload payload) {
     if (!(Payload.of(payload.bytes()) instanceof Payload.Text(String text))) {
       return new Speech("", false, 0, "(" + payload.bytes().length + " bytes of data)");
     }
     Matcher label = LABEL.matcher(text);
     if (!label.lookingAt()) {
-      return new Speech("", false, 0, text);
+      boolean isEscaped = LIKE_A_LABEL.matcher(text).lookingAt();
+      return new Speech("", false, 0, isEscaped ? text.substring(NO_LABEL.length()) : text);
     }
     return new Speech(
         Objects.requireNonNullElse(label.group(2), ""),
@@ -48,6 +54,7 @@ public record Speech(String person, boolean urgent, int waitedMin, String text) 
     if (waitedMin > 0) {
       label.add("typed " + waitedMin + " min earlier");
     }
-    return new Payload.Text(label.isEmpty() ? text : "[" + String.join(", ", label) + "] " + text);
+    boolean isBare = label.isEmpty() && !LIKE_A_LABEL.matcher(text).lookingAt();
+    return new Payload.Text(isBare ? text : "[" + String.join(", ", label) + "] " + text);
   }
 }

@@ -2,6 +2,7 @@ package harrow.web.talk;
 
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,10 @@ final class Transcript {
 
   @Nullable Entry find(String key) {
     return entries.get(key) instanceof Held held ? held.entry() : null;
+  }
+
+  Stream<Entry> entries() {
+    return entries.values().stream().map(Held::entry);
   }
 
   void changed(Entry entry) {

@@ -1,10 +1,10 @@
 // Where a person types. Each group's draft is saved at every key, so a reload loses none of it.
 /** @import {Hello} from "./types.js" */
 /** @import {Outbox} from "./outbox.js" */
-import { button, byId, complain, el, redraw } from "./dom.js";
-import { preview, shrink } from "./files.js";
-import { recall, save } from "./saved.js";
-import { span } from "./words.js";
+import { byId, complain, el, finalButton, redraw } from "./dom.js";
+import { Draft } from "./draft.js";
+import { preview } from "./files.js";
+import { lifetime } from "./words.js";
 
 /** A message has 64 KiB, and the label takes some. */
 const MOST_BYTES = 60_000;
@@ -13,10 +13,9 @@ export class Composer {
   #form = byId("composer", HTMLFormElement);
   #text = byId("text", HTMLTextAreaElement);
   #chooser = byId("photo", HTMLInputElement);
-  #photo = "";
-  #urgent = false;
-  #group = "";
-  #draft = "";
+  /** @type {Map<string, Draft>} */
+  #drafts = new Map();
+  #draft = new Draft("draft", "");
   #outbox;
   #onSent;
 
@@ -29,19 +28,23 @@ export class Composer {
     this.#onSent = onSent;
     this.#form.addEventListener("submit", (event) => {
       event.preventDefault();
-      this.#send();
+      void this.#send();
     });
-    this.#text.addEventListener("input", () => this.#edited());
+    this.#text.addEventListener("input", () => {
+      this.#draft.change({ text: this.#text.value });
+      this.#fit();
+    });
     this.#text.addEventListener("keydown", (event) => {
       if (event.key === "Enter" && !event.shiftKey && !event.isComposing) {
         event.preventDefault();
-        this.#send();
+        void this.#send();
       }
     });
     byId("attach", HTMLElement).addEventListener("click", () => this.#chooser.click());
     this.#chooser.addEventListener("change", () => this.#attach());
     byId("urgent", HTMLElement).addEventListener("click", () => {
-      this.#setUrgent(!this.#urgent);
+      this.#draft.change({ urgent: this.#draft.content.urgent ? "" : "yes" });
+      this.#show();
       this.#text.focus();
     });
   }
@@ -53,21 +56,18 @@ export class Composer {
   draw(hello, group) {
     this.#form.hidden = !hello || !group;
     if (!hello || !group) return;
-    const draft = `draft/${hello.node}/${hello.person}/${group}`;
+    const name = `draft/${hello.node}/${hello.person}/${group}`;
+    const draft = this.#drafts.get(name) ?? new Draft(name, group);
+    this.#drafts.set(name, draft);
     if (draft !== this.#draft) {
       this.#draft = draft;
-      this.#group = group;
-      this.#text.placeholder = `Message ${group}`;
-      this.#text.value = recall(draft);
-      this.#setPhoto(recall(`${draft}/photo`));
-      this.#setUrgent(!!recall(`${draft}/urgent`));
-      this.#edited();
+      this.#show();
     }
     const speaker = hello.person
       ? `You are ${hello.person}. ${hello.node} vouches for you.`
       : `You speak as ${hello.node}.`;
     const keeping = hello.keepS
-      ? `Lines are kept for ${span(Math.floor(hello.keepS / 60))}.`
+      ? `Lines are kept for ${lifetime(hello.keepS)}.`
       : "Lines are not kept.";
     redraw(byId("speaker", HTMLElement), [speaker, keeping], () => [
       speaker,
@@ -77,70 +77,63 @@ export class Composer {
     byId("attach", HTMLElement).hidden = !hello.keepS;
   }
 
-  #send() {
-    const text = this.#text.value.trim();
-    const photo = this.#photo;
-    if (!text && !photo) return;
+  /** By the time that its photo is ready, the person may have typed on, or be in another group. */
+  async #send() {
+    const draft = this.#draft;
+    const { text: typed, urgent } = draft.content;
+    this.#text.focus();
+    if (draft.preparing && !(await draft.preparing.catch(() => false))) return;
+    const { text: now, photo } = draft.content;
+    const text = typed.trim();
+    if (!now.startsWith(typed) || (!text && !photo)) return;
     if (new Blob([text]).size > MOST_BYTES) {
       complain("Not sent: a line has at most 60,000 bytes. Split it up.");
     } else if (
-      this.#outbox.add({
-        group: this.#group,
-        text,
-        photo,
-        urgent: this.#urgent,
-        typedAt: Date.now(),
-      })
+      this.#outbox.add({ group: draft.group, text, photo, urgent: !!urgent, typedAt: Date.now() })
     ) {
       complain("");
-      this.#text.value = "";
-      this.#setPhoto("");
-      this.#setUrgent(false);
-      this.#edited();
+      draft.change({ text: now.slice(typed.length), photo: "", urgent: "" });
+      this.#show();
       this.#onSent();
     } else {
       complain(
         "Not sent: this browser's storage is full or turned off, so the line could be lost.",
       );
     }
-    this.#text.focus();
   }
 
   async #attach() {
     const file = this.#chooser.files?.[0];
     if (!file) return;
-    try {
-      this.#setPhoto(await shrink(file));
-      complain("");
-    } catch {
-      complain("That file is not a picture that this browser can read.");
-    }
+    const attached = this.#draft.attach(file);
     this.#chooser.value = "";
+    complain("");
+    this.#show();
+    await attached.catch(() => complain("That file is not a picture that this browser can read."));
+    this.#show();
   }
 
-  /** @param {string} photo */
-  #setPhoto(photo) {
-    this.#photo = photo;
-    save(`${this.#draft}/photo`, photo);
+  #show() {
+    const draft = this.#draft;
+    const { text, photo, urgent } = draft.content;
+    this.#text.placeholder = `Message ${draft.group}`;
+    if (this.#text.value !== text) this.#text.value = text;
+    this.#form.classList.toggle("urgent", !!urgent);
+    byId("urgent", HTMLElement).setAttribute("aria-pressed", String(!!urgent));
+    byId("send", HTMLElement).textContent = urgent ? "Send urgent" : "Send";
+    const shown = draft.preparing ? "Preparing the photo…" : photo && preview(photo);
+    const remove = finalButton(draft.preparing ? "Cancel" : "Remove", () => {
+      draft.removePhoto();
+      this.#show();
+    });
     const place = byId("attached", HTMLElement);
-    place.hidden = !photo;
-    place.replaceChildren(
-      ...(photo ? [preview(photo), button("Remove", () => this.#setPhoto(""))] : []),
-    );
+    place.hidden = !shown;
+    place.replaceChildren(...(shown ? [shown, remove] : []));
+    this.#fit();
   }
 
-  #edited() {
-    save(this.#draft, this.#text.value);
+  #fit() {
     this.#text.style.height = "auto";
     this.#text.style.height = `${this.#text.scrollHeight + 2}px`;
-  }
-
-  /** @param {boolean} urgent */
-  #setUrgent(urgent) {
-    this.#urgent = urgent;
-    save(`${this.#draft}/urgent`, urgent ? "yes" : "");
-    this.#form.classList.toggle("urgent", urgent);
-    byId("urgent", HTMLElement).setAttribute("aria-pressed", String(urgent));
-    byId("send", HTMLElement).textContent = urgent ? "Send urgent" : "Send";
   }
 }

@@ -26,6 +26,36 @@ export function button(label, action) {
   return element;
 }
 
+/** Longer than phones allow for a double tap, since a gloved or tired hand is slower. */
+const DOUBLE_TAP_MS = 700;
+const FINGER_PX = 44;
+
+/** @type {MouseEvent | undefined} */
+let lastTap;
+let isDoubleTap = false;
+addEventListener(
+  "click",
+  (tap) => {
+    isDoubleTap =
+      tap.detail > 0 &&
+      !!lastTap &&
+      tap.timeStamp - lastTap.timeStamp < DOUBLE_TAP_MS &&
+      Math.hypot(tap.clientX - lastTap.clientX, tap.clientY - lastTap.clientY) < FINGER_PX;
+    lastTap = tap;
+  },
+  { capture: true },
+);
+
+/**
+ * For what cannot be undone. It ignores the second half of a double tap, which was aimed at whatever
+ * stood there before the first.
+ * @param {string} label
+ * @param {() => void} action
+ */
+export function finalButton(label, action) {
+  return button(label, () => isDoubleTap || action());
+}
+
 /**
  * @template {Element} Kind
  * @param {string} id

@@ -1,7 +1,7 @@
 // Photos and other files. Whatever a file holds, it is only ever a bitmap or a download.
 /** @import {Line} from "./types.js" */
 import { button, el } from "./dom.js";
-import { ask } from "./link.js";
+import { ask, pause, withSlot } from "./link.js";
 import { sentence } from "./words.js";
 
 /** The server's limit. */
@@ -12,7 +12,8 @@ const MOST_PHOTO_CHARACTERS = 700_000;
 /** More than the rows that are shown at once. Overflow frees the oldest. */
 const MOST_REMEMBERED = 150;
 const RETRY_MS = 2000;
-const FETCH_MS = 300_000;
+/** A download may take any time, so long as some of it keeps coming. */
+const STALL_MS = 60_000;
 const AS_URL = "data:image/jpeg;base64,";
 
 /** @type {Map<string, HTMLElement>} A line is redrawn at each receipt, and its file is not. */
@@ -121,18 +122,43 @@ async function fetchInto(place, group, id, type) {
   place.textContent = "Loading…";
   while (place.isConnected) {
     try {
-      const response = await ask("file", { group, id }, AbortSignal.timeout(FETCH_MS));
-      if (response.ok) {
+      const file = await withSlot("file", async (hasSlot) =>
+        hasSlot ? download(group, id, type) : "other files are loading",
+      );
+      if (file instanceof Blob) {
         const link = el("a", "");
-        link.href = URL.createObjectURL(new Blob([await response.blob()], { type }));
+        link.href = URL.createObjectURL(file);
         place.replaceChildren(link);
         return link;
       }
-      place.textContent = `Not here yet. ${sentence(await response.text())}`;
+      place.textContent = `Not here yet. ${sentence(file)}`;
     } catch {
       place.textContent = "Not here yet. This phone cannot reach its node.";
     }
-    await new Promise((resume) => setTimeout(resume, RETRY_MS));
+    await pause(RETRY_MS);
   }
   return undefined;
+}
+
+/**
+ * Returns the file, or the server's reason for not giving it.
+ * @param {string} group
+ * @param {string} id
+ * @param {string} type
+ */
+async function download(group, id, type) {
+  const request = new AbortController();
+  const arm = () => setTimeout(() => request.abort(), STALL_MS);
+  let alarm = arm();
+  const response = await ask("file", { group, id }, request.signal);
+  if (!response.ok || !response.body) return response.text();
+  const reader = response.body.getReader();
+  const pieces = [];
+  for (let read = await reader.read(); !read.done; read = await reader.read()) {
+    pieces.push(read.value);
+    clearTimeout(alarm);
+    alarm = arm();
+  }
+  clearTimeout(alarm);
+  return new Blob(pieces, { type });
 }

@@ -4,10 +4,12 @@
 import { button, byId, complain, el, redraw } from "./dom.js";
 import { ask } from "./link.js";
 import { hasFailed } from "./outbox.js";
-import { recall, save } from "./saved.js";
+import { forget, namesStartingWith, recall, save } from "./saved.js";
 
 export class Groups {
-  #picked = recall("group");
+  #picked = recall("group", "tab") || recall("group");
+  /** @type {Set<string>} Those that the server is being asked to go back into. */
+  #resuming = new Set();
   /** Whether that was picked only because the node was in no group yet, as when it starts. */
   #provisional = false;
   #naming = false;
@@ -36,25 +38,45 @@ export class Groups {
     });
   }
 
-  /**
-   * A server that has restarted has forgotten what was joined from its page.
-   * @param {string} group
-   */
-  rejoin(group) {
-    const room = this.#model.room(group);
-    if (room.wasJoined && room.presence?.phase === "offered") {
-      ask("join", { group }).catch((problem) =>
-        console.debug("the person must join by hand", problem),
-      );
+  get #folder() {
+    return `joined/${this.#model.owner}/`;
+  }
+
+  /** The groups that the server was in when this phone last heard of them. */
+  #joined() {
+    return namesStartingWith(this.#folder).map((name) => name.slice(this.#folder.length));
+  }
+
+  /** A restarted server has forgotten its groups. It goes back only where the device still belongs. */
+  resume() {
+    for (const [group, { presence }] of this.#model.rooms) {
+      if (presence?.phase === "open") save(this.#folder + group, "yes");
+      if (presence?.phase === "closed") forget(this.#folder + group);
     }
-    room.wasJoined = false;
+    for (const group of this.#joined()) {
+      const phase = this.#model.rooms.get(group)?.presence?.phase ?? "offered";
+      if (phase !== "offered" || !this.#model.isCurrent || this.#resuming.has(group)) continue;
+      const name = this.#folder + group;
+      this.#resuming.add(group);
+      void ask("resume", { group })
+        .then(({ status }) => status === 400 && forget(name))
+        .catch((problem) => console.debug("the feed's next beat asks again", problem))
+        .finally(() => {
+          this.#resuming.delete(group);
+          this.#onChange();
+        });
+    }
   }
 
   /** Returns the group that is shown, and whether the person has yet to join it. */
   draw() {
     const { rooms, hello, link } = this.#model;
     const names = [
-      ...new Set([...rooms.keys(), ...this.#outbox.lines.map((line) => line.group)]),
+      ...new Set([
+        ...rooms.keys(),
+        ...(link === "denied" ? [] : this.#joined()),
+        ...this.#outbox.lines.map((line) => line.group),
+      ]),
     ].sort();
     if (link === "live" && (this.#provisional || !names.includes(this.#picked))) {
       this.#picked = names.find((name) => !this.#isOutside(name)) ?? names[0] ?? this.#picked;
@@ -80,7 +102,9 @@ export class Groups {
   /** @param {string} group */
   #isOutside(group) {
     const phase = this.#model.rooms.get(group)?.presence?.phase;
-    return phase === "offered" || phase === "closed";
+    if (phase === "closed") return true;
+    const isAbsent = phase === "offered" || (!phase && this.#model.link === "live");
+    return isAbsent && !recall(this.#folder + group);
   }
 
   /**
@@ -90,17 +114,19 @@ export class Groups {
   #drawTab(tab, name) {
     if (!tab) return;
     const isShown = name === this.#picked;
-    const { unread = 0, unreadUrgent = 0 } = (!isShown && this.#model.rooms.get(name)) || {};
+    const unread = isShown ? undefined : this.#model.rooms.get(name)?.unread;
+    const plain = unread?.plain ?? 0;
+    const urgent = unread?.urgent.size ?? 0;
     const failed =
       !isShown && this.#outbox.lines.some((line) => line.group === name && hasFailed(line.fate));
     tab.setAttribute("aria-current", String(isShown));
-    redraw(tab, [unread, unreadUrgent, failed], () => [
+    redraw(tab, [plain, urgent, failed], () => [
       el(
         "span",
         "",
         name,
-        unread > unreadUrgent && el("span", "count plain", String(unread - unreadUrgent)),
-        unreadUrgent > 0 && el("span", "count bad", `${unreadUrgent} urgent`),
+        plain > 0 && el("span", "count plain", String(plain)),
+        urgent > 0 && el("span", "count bad", `${urgent} urgent`),
         failed && el("span", "count bad", "unsent"),
       ),
     ]);
@@ -123,6 +149,7 @@ export class Groups {
     this.#picked = group;
     this.#naming = false;
     save("group", group);
+    save("group", group, "tab");
     complain("");
     this.#onChange();
   }

@@ -25,7 +25,7 @@ function changed() {
 function draw() {
   isDue = false;
   const { group, isOutside } = groups.draw();
-  drawPresence(model, model.rooms.get(group)?.presence);
+  drawPresence(model, group);
   composer.draw(model.hello, isOutside ? "" : group);
   transcript.draw(group);
   drawTitle();
@@ -33,8 +33,8 @@ function draw() {
 
 function drawTitle() {
   const rooms = [...model.rooms.values()];
-  const unread = rooms.reduce((sum, room) => sum + room.unread, 0);
-  const urgent = rooms.some((room) => room.unreadUrgent) ? "URGENT " : "";
+  const unread = rooms.reduce((sum, room) => sum + room.unread.all, 0);
+  const urgent = rooms.some((room) => room.unread.urgent.size) ? "URGENT " : "";
   const title = unread ? `${urgent}(${unread}) Harrow` : "Harrow";
   if (document.title !== title) document.title = title;
 }
@@ -53,9 +53,12 @@ function setUpTheme() {
 
 model.onChange = (item) => {
   if (item?.type === "hello") outbox.reconnected();
-  if (item?.type === "group") groups.rejoin(item.group);
   if (item?.type === "post") outbox.learn(item);
-  if (item?.type === "live") outbox.flush();
+  if (item?.type === "live") {
+    groups.resume();
+    outbox.release();
+    outbox.flush();
+  }
   changed();
 };
 document.addEventListener("visibilitychange", changed);

@@ -1,5 +1,6 @@
 // All that the feed has said. It knows nothing of how that is shown.
-/** @import {Entry, Health, Hello, Item, LinkState, Presence} from "./types.js" */
+/** @import {Entry, Health, Hello, Item, Line, LinkState, Presence} from "./types.js" */
+import { Unread } from "./unread.js";
 
 /** As many as the server holds. Overflow forgets the oldest. */
 const MOST_ENTRIES = 20_000;
@@ -11,12 +12,15 @@ export class Room {
   byKey = new Map();
   /** @type {Presence | undefined} */
   presence;
-  /** Whether an earlier run of the server was in the group, and this one has yet to be asked. */
-  wasJoined = false;
-  unread = 0;
-  unreadUrgent = 0;
+  /** @type {Map<string, string>} For a device and a subject, the key of the latest line. */
+  #latest = new Map();
   /** @type {Map<string, Set<number>>} For each run, its numbers of lines that were here already. */
   #retold = new Map();
+
+  /** @param {string} name Under which the phone remembers how far it has been read. */
+  constructor(name) {
+    this.unread = new Unread(name);
+  }
 
   /**
    * Returns whether the entry is new. One that has changed may come after later ones.
@@ -32,13 +36,35 @@ export class Room {
       const changed = { ...entry, run: earlier.run, n: earlier.n };
       this.entries[this.entries.lastIndexOf(earlier)] = changed;
       this.byKey.set(entry.key, changed);
+      if (changed.type === "line") this.#markReplaced(changed);
       return false;
     }
     const before = this.entries.findLastIndex((each) => each.run !== entry.run || each.n < entry.n);
     this.entries.splice(before + 1, 0, entry);
     this.byKey.set(entry.key, entry);
-    if (this.entries.length > MOST_ENTRIES) this.byKey.delete(this.entries.shift()?.key ?? "");
+    if (entry.type === "line") this.#markReplaced(entry);
+    const oldest = this.entries.length > MOST_ENTRIES && this.entries.shift();
+    if (oldest) {
+      this.byKey.delete(oldest.key);
+      this.unread.see(oldest.key);
+      if (oldest.type === "line" && this.#latest.get(topic(oldest)) === oldest.key) {
+        this.#latest.delete(topic(oldest));
+      }
+    }
     return true;
+  }
+
+  /** @param {Line} line */
+  #markReplaced(line) {
+    if (line.subject === undefined) return;
+    const rival = this.byKey.get(this.#latest.get(topic(line)) ?? "");
+    if (rival?.type === "line" && rival !== line) {
+      const lead = (rival.sentAt ?? 0) - (line.sentAt ?? 0) || rival.n - line.n;
+      const older = lead > 0 ? line : rival;
+      older.replaced = true;
+      older.version += " replaced";
+    }
+    if (!line.replaced) this.#latest.set(topic(line), line.key);
   }
 
   /**
@@ -54,6 +80,11 @@ export class Room {
   }
 }
 
+/** @param {Line} line */
+function topic({ device, subject }) {
+  return `${device} ${subject}`;
+}
+
 export class Model {
   /** @type {Map<string, Room>} */
   rooms = new Map();
@@ -64,11 +95,18 @@ export class Model {
   /** @type {Health} */
   health = "down";
   rev = 0;
+  /** The server's clock when the feed was last current. */
+  currentAt = 0;
   /** @type {(item?: Item) => void} */
   onChange = () => {};
 
   get run() {
     return this.hello?.run ?? "";
+  }
+
+  /** Another node or person at this address must not use what the phone has saved for this one. */
+  get owner() {
+    return `${this.hello?.node}/${this.hello?.person}`;
   }
 
   /** Whether what the node last said is still true, as far as anyone here can know. */
@@ -78,7 +116,7 @@ export class Model {
 
   /** @param {string} group */
   room(group) {
-    const room = this.rooms.get(group) ?? new Room();
+    const room = this.rooms.get(group) ?? new Room(`read/${this.owner}/${group}`);
     this.rooms.set(group, room);
     return room;
   }
@@ -108,6 +146,7 @@ export class Model {
         break;
       case "live":
         this.link = "live";
+        this.currentAt = item.at;
         break;
       case "node":
         this.health = item.health;
@@ -139,7 +178,6 @@ export class Model {
     if (hello.run !== this.run) {
       this.rev = 0;
       for (const room of this.rooms.values()) {
-        room.wasJoined ||= ["joining", "open", "rekeying"].includes(room.presence?.phase ?? "");
         room.presence = undefined;
         for (const entry of room.entries) {
           if (entry.type === "line" && entry.fate?.result === "sending") {
@@ -156,8 +194,7 @@ export class Model {
   #place(entry) {
     const room = this.room(entry.group);
     if (room.put(entry) && entry.type === "line" && !this.isOwn(entry)) {
-      room.unread++;
-      if (entry.urgent) room.unreadUrgent++;
+      room.unread.add(entry, this.currentAt > 0);
     }
   }
 }

@@ -1,8 +1,8 @@
-// Typed lines stay on the phone until the node's disk or another device has them. They are handed in
-// as often as it takes, and the server sends each at most once: see Posts.java.
+// Typed lines stay on the phone until another device has them, or the node keeps them for one. They
+// are handed in as often as it takes, and the server sends each at most once: see Posts.java.
 /** @import {Model} from "./model.js" */
-/** @import {Fate, Post, Typed} from "./types.js" */
-import { ask } from "./link.js";
+/** @import {Fate, Post, Tally, Tried, Typed} from "./types.js" */
+import { ask, whileInTouch } from "./link.js";
 import { forget, namesStartingWith, recall, save } from "./saved.js";
 
 /**
@@ -16,6 +16,34 @@ export function hasFailed(fate) {
 /** @param {Fate} fate */
 function isSafe(fate) {
   return "reached" in fate && fate.reached.count > 1;
+}
+
+/** @param {Tally} tally */
+function isForOthers({ stored, owed, expired }) {
+  return stored.count > 1 || (owed.count > 0 && !expired);
+}
+
+/** @param {Typed} line */
+function photoBytes({ photo }) {
+  return (photo.length * 3) / 4 - photo.slice(-2).replace(/[^=]/g, "").length;
+}
+
+/**
+ * @param {Typed} one
+ * @param {Typed} other
+ */
+function areAlike(one, other) {
+  return (
+    one.group === other.group && one.text === other.text && photoBytes(one) === photoBytes(other)
+  );
+}
+
+/** Each tab notes its own tries, so that it can take back one that came to nothing, and no other. */
+const TAB = crypto.randomUUID();
+
+/** @param {string} id */
+function triesOf(id) {
+  return namesStartingWith(`tried/${id}/`);
 }
 
 export class Outbox {
@@ -35,12 +63,13 @@ export class Outbox {
   constructor(model, onChange) {
     this.#model = model;
     this.#onChange = onChange;
-    addEventListener("storage", () => this.#reload());
+    addEventListener("storage", ({ key }) => {
+      if (key === null || key.includes(this.#folder) || key.includes("tried/")) this.#reload();
+    });
   }
 
-  /** Another node or person at this address must not send these under its own name. */
   get #folder() {
-    return `out/${this.#model.hello?.node}/${this.#model.hello?.person}/`;
+    return `out/${this.#model.owner}/`;
   }
 
   reconnected() {
@@ -75,15 +104,63 @@ export class Outbox {
   /** @param {Typed} line */
   discard(line) {
     forget(this.#folder + line.id);
+    for (const name of triesOf(line.id)) forget(name);
     this.#handedIn.delete(line.id);
     this.#reload();
   }
 
   /** @param {Post} post */
-  learn({ id, fate, line, kept }) {
+  learn({ id, fate, line }) {
     const typed = this.#load(id);
-    if (typed && (kept || isSafe(fate))) this.discard(typed);
-    else if (typed) this.#save({ ...typed, fate, line: line ?? typed.line });
+    if (!typed) return;
+    if (line && line !== typed.line) this.#tellApart(typed, line);
+    if (isSafe(fate)) this.discard(typed);
+    else this.#save({ ...typed, fate, line: line ?? typed.line });
+  }
+
+  /**
+   * @param {Typed} typed
+   * @param {string} key Its entry, which no other line with the same words may be taken for.
+   */
+  #tellApart(typed, key) {
+    for (const { id } of this.lines.filter((each) => areAlike(each, typed))) {
+      const other = id !== typed.id && this.#load(id);
+      if (other && other.tried) this.#save({ ...other, isNot: [...(other.isNot ?? []), key] });
+    }
+  }
+
+  /** Lets go of the lines that the node keeps for some other device. */
+  release() {
+    for (const typed of this.lines) {
+      const entry = this.#model.rooms.get(typed.group)?.byKey.get(typed.line ?? "");
+      if (entry?.type === "line" && entry.tally && isForOthers(entry.tally)) this.discard(typed);
+    }
+  }
+
+  /**
+   * Returns a saved line that may be this doubtful one: it has the same content, was saved after the
+   * first try, and is no other line's. Only its author can be sure, who may have a second phone.
+   * @param {Typed} line
+   */
+  twinOf(line) {
+    if (line.fate?.result !== "forgotten" && line.fate?.result !== "unknown") return undefined;
+    const alike = this.lines.filter((each) => each.tried && !each.line && areAlike(each, line));
+    const free = (this.#model.rooms.get(line.group)?.entries ?? []).filter(
+      (entry) =>
+        entry.type === "line" &&
+        entry.kept &&
+        entry.text === line.text &&
+        (entry.file?.bytes ?? 0) === photoBytes(line) &&
+        this.#model.isOwn(entry),
+    );
+    for (const { id, tried, isNot } of alike) {
+      const index = free.findIndex(
+        ({ at, key }) => at >= (tried?.at ?? Infinity) && !isNot?.includes(key),
+      );
+      const [twin] = index < 0 ? [] : free.splice(index, 1);
+      if (id === line.id) return twin;
+    }
+    return undefined;
   }
 
   flush() {
@@ -120,13 +197,26 @@ export class Outbox {
    * @param {Typed} line
    */
   async #handIn(line) {
-    const tried = line.tried ?? { run: this.#model.run, since: this.#model.rev };
-    if (!line.tried && !this.#save({ ...line, tried })) return false;
+    const { run, rev, currentAt } = this.#model;
+    const tried = line.tried ?? { run, since: rev, at: currentAt };
+    const note = `tried/${line.id}/${TAB}`;
+    const isFirst = !recall(note);
+    if (!save(note, JSON.stringify(tried))) return false;
+    this.#reload();
     const { id, group, text, photo, urgent } = line;
     const waitedMin = Math.max(0, Math.floor((Date.now() - line.typedAt) / 60_000));
-    const response = await ask("say", { id, group, text, photo, urgent, waitedMin, ...tried });
+    const response = await ask(
+      "say",
+      { id, group, text, photo, urgent, waitedMin, run: tried.run, since: tried.since },
+      photo ? whileInTouch() : undefined,
+    );
     const reason = (await response.text()).trim();
     if (response.ok) this.#handedIn.add(id);
+    if (response.status === 503 && isFirst) {
+      // The server has not taken it, so its restart need not put the line in doubt.
+      forget(note);
+      this.#reload();
+    }
     if (response.status !== 400 && response.status !== 413) return response.ok;
     /** @type {Fate} An earlier run may have taken what this one refuses. */
     const fate =
@@ -140,7 +230,10 @@ export class Outbox {
    */
   #load(id) {
     const json = recall(this.#folder + id);
-    return json ? JSON.parse(json) : undefined;
+    if (!json) return undefined;
+    /** @type {Tried | undefined} */
+    const tried = JSON.parse(recall(triesOf(id)[0] ?? "") || "null") ?? undefined;
+    return { tried, ...JSON.parse(json) };
   }
 
   /** @param {Typed} line */

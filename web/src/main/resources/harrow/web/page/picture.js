@@ -19,10 +19,11 @@ panel.open = matchMedia("(min-width: 56rem)").matches;
 
 /**
  * @param {Model} model
- * @param {Presence | undefined} presence
+ * @param {string} group
  */
-export function drawPresence(model, presence) {
-  const { tone, text, detail = "" } = audience(model, presence);
+export function drawPresence(model, group) {
+  const presence = model.rooms.get(group)?.presence;
+  const { tone, text, detail = "" } = audience(model, group);
   const current = model.isCurrent && presence?.phase === "open" ? presence : undefined;
   const eras = presence?.eras ?? [];
   panel.className = tone;

@@ -2,7 +2,7 @@
 /** @import {Model} from "./model.js" */
 /** @import {Outbox} from "./outbox.js" */
 /** @import {Line, Note, Typed, Verdict} from "./types.js" */
-import { button, el } from "./dom.js";
+import { el, finalButton } from "./dom.js";
 import { attachment, preview } from "./files.js";
 import { hasFailed } from "./outbox.js";
 import { count, happening, lateness, reach, span, unsent, when } from "./words.js";
@@ -40,7 +40,8 @@ export function lineRow(line, typed, model, outbox) {
       el("time", "", when(line.at)),
     ),
     attachment(line),
-    body(line.text),
+    body(line.subject === undefined ? line.text : `${line.subject} = ${line.text}`),
+    line.replaced && el("p", "caution warn", "Replaced by a later line."),
     line.lateFrom !== undefined && el("p", "caution warn", lateness(line.lateFrom)),
     line.forged && el("p", "caution bad", `Forgery: ${line.device} did not send this.`),
     !line.proved &&
@@ -51,8 +52,10 @@ export function lineRow(line, typed, model, outbox) {
       el("p", "caution warn", `Typed ${span(line.waitedMin)} before it was sent.`),
     line.notKept && el("p", "caution warn", `Not kept for those who are away: ${line.notKept}.`),
     (line.fate || (line.kept && line.device === model.hello?.node)) && verdict(reach(line, model)),
-    typed && actions(typed, outbox),
+    // Until its tally comes, a kept line may be owed to others, and then needs no decision.
+    typed && (!line.kept || line.tally) && actions(typed, outbox),
   );
+  row.dataset.key = line.key;
   row.classList.toggle("own", model.isOwn(line));
   row.classList.toggle("urgent", line.urgent);
   row.classList.toggle("forged", !!line.forged);
@@ -77,7 +80,7 @@ export function unsentRow(line, model, outbox) {
     ),
     line.photo && el("div", "photo", preview(line.photo)),
     body(line.text),
-    verdict(unsent(line, model)),
+    verdict(unsent(line, model, outbox.twinOf(line))),
     actions(line, outbox),
   );
 }
@@ -104,9 +107,9 @@ function actions(line, outbox) {
     return el(
       "p",
       "actions",
-      button("Send again", () => outbox.sendAgain(line)),
-      button("Let it go", discard),
+      finalButton("Send again", () => outbox.sendAgain(line)),
+      finalButton("Let it go", discard),
     );
   }
-  return !line.tried && el("p", "actions", button("Do not send", discard));
+  return !line.tried && el("p", "actions", finalButton("Do not send", discard));
 }

@@ -1,37 +1,49 @@
 // What the phone remembers across reloads. The prefix has the version of the stored forms.
 const PREFIX = `harrow1${new URL(".", location.href).pathname}`;
 
-/** Returns undefined where the browser forbids storage. */
-function storage() {
+/** @typedef {"tab" | "browser"} Scope What the browser holds, all of its tabs share. */
+
+/**
+ * Returns undefined where the browser forbids storage.
+ * @param {Scope} scope
+ */
+function storage(scope = "browser") {
   try {
-    return localStorage;
+    return scope === "tab" ? sessionStorage : localStorage;
   } catch {
     return undefined;
   }
 }
 
-/** @param {string} name */
-export function recall(name) {
-  return storage()?.getItem(PREFIX + name) ?? "";
+/**
+ * @param {string} name
+ * @param {Scope} [scope]
+ */
+export function recall(name, scope) {
+  return storage(scope)?.getItem(PREFIX + name) ?? "";
 }
 
 /**
  * Returns whether it was saved. Storage may be forbidden or full.
  * @param {string} name
  * @param {string} value
+ * @param {Scope} [scope]
  */
-export function save(name, value) {
+export function save(name, value, scope) {
   try {
-    localStorage.setItem(PREFIX + name, value);
-    return true;
+    storage(scope)?.setItem(PREFIX + name, value);
+    return !!storage(scope);
   } catch {
     return false;
   }
 }
 
-/** @param {string} name */
-export function forget(name) {
-  storage()?.removeItem(PREFIX + name);
+/**
+ * @param {string} name
+ * @param {Scope} [scope]
+ */
+export function forget(name, scope) {
+  storage(scope)?.removeItem(PREFIX + name);
 }
 
 /** @param {string} start */

@@ -4,6 +4,7 @@
 import { byId } from "./dom.js";
 import { Room } from "./model.js";
 import { holeRow, lineRow, noteRow, unsentRow } from "./rows.js";
+import { Sight } from "./sight.js";
 import { unsent } from "./words.js";
 
 const WINDOW = 120;
@@ -44,6 +45,9 @@ export class Transcript {
   #unsent = new Rows("unsent");
   #following = true;
   #firstKey = "";
+  /** The key of a line that the next drawing brings onto the screen. */
+  #sought = "";
+  #sight;
   #scrolledTo = 0;
   #group = "";
   #model;
@@ -59,6 +63,10 @@ export class Transcript {
     this.#model = model;
     this.#outbox = outbox;
     this.#onChange = onChange;
+    this.#sight = new Sight((key) => {
+      this.#sought = key;
+      onChange();
+    }, onChange);
     this.#scroller.addEventListener("scroll", onChange, { passive: true });
     this.#scroller.addEventListener("keydown", ({ key }) => key === "End" && this.follow());
     this.#latest.addEventListener("click", () => this.follow());
@@ -74,7 +82,7 @@ export class Transcript {
 
   /** @param {string} group */
   draw(group) {
-    const room = this.#model.rooms.get(group) ?? new Room();
+    const room = this.#model.rooms.get(group) ?? new Room("read");
     const first = this.#chooseWindow(room, group !== this.#group);
     this.#group = group;
     this.#firstKey = room.entries[first]?.key ?? "";
@@ -82,11 +90,15 @@ export class Transcript {
       this.#drawEntries(room, first);
       this.#drawUnsent(room, first + WINDOW >= room.entries.length);
     });
-    if (this.#following && !document.hidden) room.unread = room.unreadUrgent = 0;
-    const urgent = room.unreadUrgent ? `, ${room.unreadUrgent} urgent` : "";
+    const { unread } = room;
+    // Until the feed has caught up, lines may still come that are older than the latest.
+    if (this.#following && !document.hidden && this.#model.link === "live") unread.catchUp();
+    const urgentBelow = this.#sight.draw(room, first);
+    const fresh = unread.plain + urgentBelow;
+    const urgent = urgentBelow ? `, ${urgentBelow} urgent` : "";
     this.#latest.hidden = this.#following;
     this.#latest.className = urgent ? "bad" : "plain";
-    this.#latest.textContent = room.unread ? `↓ ${room.unread} new${urgent}` : "↓ Latest";
+    this.#latest.textContent = fresh ? `↓ ${fresh} new${urgent}` : "↓ Latest";
   }
 
   /**
@@ -102,6 +114,11 @@ export class Transcript {
       0,
       room.entries.findLastIndex((entry) => entry.key === this.#firstKey),
     );
+    if (this.#sought && !afresh) {
+      this.#following = false;
+      const index = room.entries.findLastIndex((entry) => entry.key === this.#sought);
+      return Math.min(last, Math.max(0, index - WINDOW / 2));
+    }
     if (scrollTop < this.#scrolledTo && below > 1) this.#following = false;
     else if (first >= last && below < NEAR_END && scrollTop > this.#scrolledTo)
       this.#following = true;
@@ -124,7 +141,10 @@ export class Transcript {
     const before = scroller.scrollTop;
     change();
     const anchor = anchors.find(({ row }) => row.isConnected);
+    const sought = this.#said.list.querySelector(`[data-key="${CSS.escape(this.#sought)}"]`);
+    this.#sought = "";
     if (this.#following) scroller.scrollTop = scroller.scrollHeight;
+    else if (sought) sought.scrollIntoView({ block: "center" });
     else if (anchor && anchor.row.offsetTop !== anchor.top)
       scroller.scrollTop = before + anchor.row.offsetTop - anchor.top;
     this.#scrolledTo = scroller.scrollTop;
@@ -169,7 +189,7 @@ export class Transcript {
       this.#outbox.lines
         .filter(({ group, line }) => atEnd && group === this.#group && !room.byKey.has(line ?? ""))
         .map((line) => [
-          `${line.id} ${JSON.stringify(unsent(line, this.#model))}`,
+          `${line.id} ${JSON.stringify(unsent(line, this.#model, this.#outbox.twinOf(line)))}`,
           () => unsentRow(line, this.#model, this.#outbox),
         ]),
     );

@@ -3,7 +3,9 @@
 /**
  * @typedef {{count: number, names: string[]}} Roll Some devices. A crowd's names are cut short.
  * @typedef {{at: number, here: number, away: number}} Era
- * @typedef {{stored: Roll, owed: Roll, expired: boolean}} Tally
+ * @typedef {{stored: Roll, owed: Roll, expired: boolean, all: boolean}} Tally `all` says that the
+ *   node has known everybody who belongs, and that each has it.
+ * @typedef {{run: string, since: number, at?: number}} Tried The feed, and the server's clock.
  * @typedef {"good" | "warn" | "bad" | "plain"} Tone
  * @typedef {{tone: Tone, text: string, detail?: string}} Verdict
  */
@@ -38,6 +40,9 @@
  * @property {string} text
  * @property {boolean} [forged]
  * @property {boolean} [kept]
+ * @property {string} [subject] The key under which it replaces its device's earlier line.
+ * @property {number} [sentAt] Of a line with a subject, by its author's clock.
+ * @property {boolean} [replaced] Added by the page.
  * @property {string} [notKept] Why the node would not keep a line that was typed here.
  * @property {number} [lateFrom] When it was sent, by its author's clock, if it came after its view.
  * @property {{name: string, bytes: number}} [file]
@@ -72,11 +77,11 @@
  *   keepS: number}} Hello
  * @typedef {{type: "post", id: string, line: string | null, kept: boolean, fate: Fate, rev: number}} Post
  * @typedef {Hello | Entry | Presence | Post
- *   | {type: "node", health: Health, rev: number} | {type: "live", rev: number}} Item
+ *   | {type: "node", health: Health, rev: number} | {type: "live", at: number, rev: number}} Item
  */
 
 /**
- * A line that this phone holds, until it is kept, another device has it, or its author lets it go.
+ * A line that this phone holds, until another device has it or is owed it, or its author lets it go.
  * @typedef {object} Typed
  * @property {string} id
  * @property {string} group
@@ -85,7 +90,8 @@
  * @property {string} photo A JPEG in base64, or empty.
  * @property {number} typedAt
  * @property {number} order
- * @property {{run: string, since: number}} [tried] Saved before the first attempt to hand it in.
+ * @property {Tried} [tried] From before the first try that the server may have taken.
+ * @property {string[]} [isNot] The keys of entries with its words that are known to be other lines.
  * @property {Fate} [fate]
  * @property {string | null} [line] The key of its entry, if the node has delivered it.
  */

@@ -1,6 +1,6 @@
 // Every sentence by which people judge who has heard what. None says more than the node did.
 /** @import {Model} from "./model.js" */
-/** @import {Confirmed, Fate, Line, Note, Presence, Roll, Tally, Typed, Verdict} from "./types.js" */
+/** @import {Confirmed, Entry, Fate, Line, Note, Presence, Roll, Tally, Typed, Verdict} from "./types.js" */
 
 const MOST_NAMES = 12;
 /** "All" needs no names, unless they are so few that somebody may have expected more. */
@@ -22,6 +22,11 @@ export function when(at) {
 /** @param {number} minutes */
 export function span(minutes) {
   return minutes < 120 ? `${minutes} min` : `${Math.floor(minutes / 60)} h`;
+}
+
+/** @param {number} seconds */
+export function lifetime(seconds) {
+  return seconds < 120 && seconds !== 60 ? `${seconds} s` : span(Math.floor(seconds / 60));
 }
 
 /**
@@ -91,12 +96,16 @@ export function reach({ fate, kept, tally, file }, model) {
  * @param {Model} model
  * @returns {Verdict}
  */
-function settled({ stored, owed, expired }, fate, model) {
+function settled({ stored, owed, expired, all }, fate, model) {
   if (expired) {
+    const unknown =
+      stored.count > 1
+        ? `It was with ${list(stored)}. It is not known who else got it.`
+        : "It is not known who got it.";
     return {
       tone: "bad",
       text: "No longer kept",
-      detail: owed.count ? `Never confirmed by ${list(owed)}.` : "It is not known who got it.",
+      detail: owed.count ? `Never confirmed by ${list(owed)}.` : unknown,
     };
   }
   if (stored.count <= 1) {
@@ -113,7 +122,7 @@ function settled({ stored, owed, expired }, fate, model) {
       detail,
     };
   }
-  return fate.sure && fate.reached.count + fate.missing.count <= stored.count
+  return (fate.sure || all) && fate.reached.count + fate.missing.count <= stored.count
     ? {
         tone: "good",
         text: `✓ Saved on all ${stored.count} devices`,
@@ -191,9 +200,10 @@ function confirmed({ result, reached, missing, sure }, node) {
  * Of a line that the node has not delivered.
  * @param {Typed} line
  * @param {Model} model
+ * @param {Entry | undefined} twin A saved line that may be this one.
  * @returns {Verdict}
  */
-export function unsent(line, model) {
+export function unsent(line, model, twin) {
   if (!line.tried) {
     return {
       tone: "warn",
@@ -202,20 +212,11 @@ export function unsent(line, model) {
     };
   }
   const fate = line.fate ?? { result: "sending" };
-  if (fate.result === "forgotten" || fate.result === "unknown") {
-    // If it did reach the node's disk, it is among the lines. Only its author can tell it from a twin.
-    const twin = model.rooms
-      .get(line.group)
-      ?.entries.findLast(
-        (entry) =>
-          entry.type === "line" && entry.text === line.text && entry.kept && model.isOwn(entry),
-      );
-    if (twin) {
-      return {
-        ...outcome(fate, model),
-        detail: `A line of yours with these words was saved at ${when(twin.at)}. If that is this one, let it go.`,
-      };
-    }
+  if (twin) {
+    return {
+      ...outcome(fate, model),
+      detail: `A line of yours with these words was saved at ${when(twin.at)}. If that is this one, let it go.`,
+    };
   }
   if (fate.result !== "sending" || !model.isCurrent) return outcome(fate, model);
   return line.fate && model.rooms.get(line.group)?.presence?.phase === "rekeying"
@@ -238,6 +239,8 @@ export function happening({ kind, devices, quote }) {
     case "joined":
     case "left":
       return { tone: "plain", text: `${who} ${kind}.` };
+    case "revoked":
+      return { tone: "bad", text: `Revoked: ${who}. Earlier lines in that name may be a thief's.` };
     case "split":
       return { tone: "warn", text: `Split: lost touch with ${who}. You may be missing messages.` };
     case "merge":
@@ -307,19 +310,20 @@ const TROUBLES = {
 
 /**
  * @param {Model} model
- * @param {Presence | undefined} presence
+ * @param {string} group
  * @returns {Verdict}
  */
-export function audience(model, presence) {
+export function audience(model, group) {
+  const presence = model.rooms.get(group)?.presence;
   const trouble = TROUBLES[model.link] ?? TROUBLES[model.health];
   if (trouble) return trouble;
+  if (!group) return { tone: "plain", text: "You are in no group" };
   switch (presence?.phase) {
     case undefined:
-      return { tone: "plain", text: "You are in no group" };
     case "offered":
       return {
         tone: "plain",
-        text: `You are not in ${presence.group}`,
+        text: `You are not in ${group}`,
         detail: "Join it to read and write.",
       };
     case "closed":

@@ -26,6 +26,16 @@ class SpeechTest {
   }
 
   @Test
+  void textWithoutALabelIsNeverReadAsOne() {
+    for (String text : List.of("[urgent] a", "[from the bridge] a", "[] [urgent] a", "[] a")) {
+      for (String before : List.of("", "[] ".repeat(20_000))) {
+        Speech speech = new Speech("", false, 0, before + text);
+        assertThat(Speech.of(speech.payload())).isEqualTo(speech);
+      }
+    }
+  }
+
+  @Test
   void otherBracketsAreText() {
     for (String text : List.of("[x] done", "[] a", "[urgent, ] a", "[from <b>] a", "[urgent]a")) {
       assertThat(Speech.of(new Payload.Text(text))).isEqualTo(new Speech("", false, 0, text));

@@ -1,0 +1,61 @@
+package harrow.web;
+
+import harrow.testing.Ports;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Gives each test a real browser on the page of a node that the test plays. */
+@Timeout(200)
+abstract class AtAScriptedNode {
+  static Phone phone;
+
+  @TempDir Path directory;
+  ScriptedNode node;
+  Served served;
+
+  @BeforeAll
+  static void startTheBrowser() {
+    phone = new Phone();
+  }
+
+  @AfterAll
+  static void closeTheBrowser() {
+    phone.close();
+  }
+
+  @BeforeEach
+  void openThePage() throws Exception {
+    node = new ScriptedNode(directory);
+    served = Served.on(Ports.claim(), node, Duration.ZERO, Door.OPEN);
+    phone.open(served.url()).headline("All 3 devices in touch", "ben and cho can hear you.");
+  }
+
+  @AfterEach
+  void close() throws Exception {
+    phone.closeOtherTabs();
+    served.close();
+    node.close();
+  }
+
+  void killTheServer() {
+    served.close();
+    phone.headline("No connection");
+  }
+
+  void startTheServer(Duration keep) throws Exception {
+    served = Served.on(served.port(), node, keep, Door.OPEN);
+  }
+
+  void startKeeping() throws Exception {
+    served.close();
+    startTheServer(Duration.ofHours(1));
+    phone.shows("footer", "Lines are kept for 60 min.");
+    phone.headline("All 3 devices in touch");
+  }
+}

@@ -1,0 +1,103 @@
+package harrow.web;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** What a real browser makes of others' lines as time passes, and across reloads and restarts. */
+class ReadingIT extends AtAScriptedNode {
+  @Test
+  void aReloadCountsOnlyWhatWasNotRead() throws Exception {
+    node.deliver("ben", true, "[urgent] flood");
+    node.deliver("ben", true, "read");
+    phone.row("read");
+    phone.press("medics");
+    phone.headline("You are not in medics");
+    node.deliver("ben", true, "not read");
+    phone.shows("#groups .count", "1");
+    phone.reload();
+    phone.headline("You are not in medics");
+    assertThat(phone.texts("#groups .count")).containsExactly("1");
+  }
+
+  @Test
+  void anUrgentLineAboveTheScreenIsPointedTo() throws Exception {
+    phone.press("medics");
+    phone.headline("You are not in medics");
+    node.deliver("ben", true, "[urgent] the dam is cracking");
+    for (int line = 1; line <= 200; line++) {
+      node.deliver("ben", true, "line " + line);
+    }
+    phone.shows("#groups .count", "200");
+    phone.press(phone.shows("#groups button", "ops"));
+    phone.row("line 200");
+    phone.reload();
+    phone.row("line 200");
+    phone.press("↑ 1 urgent");
+    phone.row("the dam is cracking");
+    String isOnScreen =
+        """
+        const { x, y, width, height } = document.querySelector("li.urgent").getBoundingClientRect();
+        return !!document.elementFromPoint(x + width / 2, y + height / 2)?.closest("li.urgent");
+        """;
+    assertThat(phone.run(isOnScreen)).isEqualTo(true);
+    Await.until("a calm title", () -> phone.run("return document.title"), "Harrow"::equals);
+  }
+
+  @Test
+  void aKeyedLineShowsItsKeyAndIsOwedToNobodyOnceReplaced() throws Exception {
+    node.receipts = "'stored':['ana'],'waiting':['ben'],";
+    node.log("ana.1", "ana", "'key':'north-bridge','text':'open'");
+    phone.row("open", "Still owed to ben");
+    node.receipts = "";
+    node.log("ana.2", "ana", "'key':'north-bridge','text':'closed'");
+    node.log("ben.1", "ben", "'key':'north-bridge','text':'unseen'");
+    phone.row("north-bridge = unseen");
+    phone.row("north-bridge = open", "Replaced by a later line", "No longer kept");
+    assertThat(phone.row("north-bridge = closed")).doesNotContain("Replaced");
+  }
+
+  @Test
+  void aRevokedDevicesKeptLinesLoseTheirProofAndItsSuccessorsDoNot() throws Exception {
+    node.log("ben.a.1", "ben", "'text':'east road'");
+    node.log("ben.b.1", "ben", "'text':'west road'");
+    phone.row("west road");
+    node.logged = "'id':'ben.b.1','from':'ben','proved':true,'text':'west road'";
+    node.revocations = "'revoked':['ben'],'revoked_up_to':{'ben':1},'reissued':{'ben':2},";
+    phone.row("east road", "unproved");
+    Await.until("its proof", () -> phone.row("west road"), row -> !row.contains("unproved"));
+  }
+
+  @Test
+  void anUnprovedCopyDoesNotHideTheTrueLine() throws Exception {
+    node.tellFollower("keeping_failed", "'reason':'the disk is full'");
+    node.tell("message", "'seq':1,'id':'ben.a.1','from':'ben/1','proved':false,'text':'advance'");
+    node.tell("message", "'seq':2,'id':'ben.a.1','from':'ben/1','proved':true,'text':'retreat'");
+    phone.row("retreat");
+    assertThat(phone.texts(".text")).containsExactly("advance", "retreat");
+  }
+
+  @Test
+  void theLineThatFindsTheDiskFullIsShown() throws Exception {
+    node.tell("message", "'seq':1,'id':'ben.a.1','from':'ben/1','proved':true,'text':'report'");
+    node.tellFollower("keeping_failed", "'reason':'the disk is full'");
+    phone.row("ben", "report");
+  }
+
+  @Test
+  void keptLinesStillComeAfterTheNodeOnceRefusedToBeFollowed() throws Exception {
+    int before = node.follows.get();
+    node.tellFollower("error", "'reason':'too many open requests'");
+    Await.until("another try", node.follows::get, count -> count > before);
+    node.log("ben.a.1", "ben", "'text':'report'");
+    phone.row("ben", "report");
+  }
+
+  @Test
+  void aShortLifetimeIsGivenInSeconds() throws Exception {
+    served.close();
+    startTheServer(Duration.ofSeconds(20));
+    assertThat(phone.shows("footer", "Lines are kept for")).contains("kept for 20 s.");
+  }
+}
