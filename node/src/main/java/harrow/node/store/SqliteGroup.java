@@ -130,13 +130,23 @@ final class SqliteGroup implements GroupStorage {
   }
 
   @Override
+  public boolean hasDamaged() {
+    return !damaged.isEmpty();
+  }
+
+  @Override
   public boolean removeDamaged() {
+    // They are forgotten only now, since the transaction that deleted them may have failed.
+    damaged.removeIf(arrival ->
+        !database
+            .list(HELD + "WHERE arrival = ? AND grp = ?", row -> held(row) == null, arrival, group)
+            .contains(true));
     if (damaged.isEmpty()) {
       return false;
     }
     warnOfDamage();
     damaged.forEach(arrival -> database.update("DELETE FROM records WHERE arrival = ?", arrival));
-    damaged.clear();
+
     return true;
   }
 

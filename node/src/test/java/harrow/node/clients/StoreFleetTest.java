@@ -137,6 +137,19 @@ class StoreFleetTest {
     assertThat(followed(0)).containsExactly("first", "2");
   }
 
+  @Test
+  void aReturningDeviceDoesNotWaitForAnAuthorWhoseDiskHangs() {
+    List<Client> clients = join(0, 1, 2);
+    goAway(2, clients.get(1), 2);
+    keep(clients.get(1), "brief", 1);
+    keep(clients.get(1), "lasting", DAY_S);
+    pass(3);
+    disk(1).hangs = true;
+    comeBack(clients.get(2), 3);
+    pass(15);
+    assertThat(followed(2)).containsExactly("gap", "lasting");
+  }
+
   private InlineStore disk(int rank) {
     return disks.get(nodes.get(rank));
   }

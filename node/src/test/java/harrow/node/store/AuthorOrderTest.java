@@ -81,4 +81,15 @@ class AuthorOrderTest extends KeptCamp {
     Body body = new Body(new Payload(text.getBytes(UTF_8), true), HOUR_S, "", null);
     return ana.with(replica -> replica.kept().writer().send(body, Priority.BULK, null));
   }
+
+  @Test
+  void oneThatExpiresBeforeItCanLeaveItsAuthorIsAGap() {
+    camp.link(ana, bo, cy);
+    camp.settle();
+    LivePost report = hold("report");
+    skip(HOUR_S);
+    ana.tell(replica -> replica.kept().onOutcome(report.id("ana")));
+    camp.runFor(30 * SECOND);
+    assertThat(told(cy)).containsExactly("gap [ana]");
+  }
 }

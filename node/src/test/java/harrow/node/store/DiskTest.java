@@ -101,6 +101,8 @@ class DiskTest {
     camp.link(ana, bo);
     camp.settle();
     edit(bo, "UPDATE records SET sealed = zeroblob(length(sealed)) WHERE arrival = 3");
+    camp.settle();
+    assertThat(bo.page().caughtUp()).isFalse();
     assertThat(bo.values()).hasSize(29);
     camp.link(ana, bo);
     camp.settle();

@@ -356,4 +356,16 @@ class ExchangeTest {
     camp.runFor(400 * SECOND);
     assertThat(camp.takeTraffic()).isZero();
   }
+
+  @Test
+  void aFullDiskBehindAnotherStillGivesWhatItHolds() {
+    Node[] chain = {camp.node("ana"), camp.node("bo"), camp.node("cy")};
+    chain[2].put("far", "v");
+    chain[1].put("near", "v");
+    chain[1].full = true;
+    chain[2].full = true;
+    camp.link(chain);
+    camp.runFor(30 * SECOND);
+    assertThat(chain[0].values()).containsOnlyKeys("far", "near");
+  }
 }

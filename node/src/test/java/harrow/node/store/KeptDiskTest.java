@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import harrow.node.store.Camp.Node;
+import harrow.protocol.api.Bulk;
 import harrow.protocol.api.Payload;
 import harrow.protocol.api.Priority;
 import harrow.protocol.kept.Body;
@@ -312,5 +313,23 @@ class KeptDiskTest extends KeptCamp {
     camp.runFor(30 * SECOND);
 
     assertThat(held(bo)).containsExactly("before", "meanwhile");
+  }
+
+  @Test
+  void aHolderThatHasMendedAMessageOffersItsFeedAgain() throws Exception {
+    List<String> orders = sendMany(ana, "order ", 3);
+    camp.link(ana, bo);
+    camp.settle();
+    bo.kill();
+    execute(bo, "UPDATE posts SET sealed = zeroblob(length(sealed)) WHERE seq = 3");
+    restart(bo);
+    camp.link(bo, cy);
+    camp.runFor(20 * SECOND);
+    // Its echo is of another view, or that would be a reason for a new offer too.
+    camp.link(ana, bo);
+    ana.tell(replica ->
+        replica.onNeighbours(new Bulk.View(99, List.of()), List.copyOf(ana.links.keySet())));
+    camp.settle();
+    assertThat(held(cy)).isEqualTo(orders);
   }
 }

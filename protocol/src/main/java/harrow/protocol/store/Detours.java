@@ -37,17 +37,28 @@ final class Detours {
   }
 
   void review(Kept kept, Bulk.View view, boolean failing) {
-    Set<String> unsound = namesOf(Partner::isFailing);
+    Set<String> unsound = new TreeSet<>(namesOf(Partner::isFailing));
+    if (failing) {
+      unsound.add(context.identity().name());
+    }
     Set<String> named = new TreeSet<>();
-    for (Partner partner : failing ? List.<Partner>of() : partners) {
+    for (Partner partner : partners) {
       named.addAll(hubsOf(partner, unsound));
     }
     named.remove(context.identity().name());
     hubs = Set.copyOf(named);
-    bypasses =
-        failing || partners.isEmpty()
-            ? Set.of()
-            : kept.bypasses(view.parent(), namesOf(Partner::turnsToUs), unsound);
+    try {
+      bypasses =
+          partners.isEmpty()
+              ? Set.of()
+              : kept.bypasses(view.parent(), namesOf(Partner::turnsToUs), unsound);
+    } catch (StorageFailure e) {
+      // A full disk still has something to give. One that cannot be read must still say so.
+      if (!failing) {
+        throw e;
+      }
+      bypasses = Set.of();
+    }
     bypasses.stream().filter(name -> !view.branches().contains(name)).forEach(named::add);
     if (!named.equals(all)) {
       all = named;
@@ -56,9 +67,15 @@ final class Detours {
     }
   }
 
-  /** A node whose disk hangs cannot tell which of its neighbours are sound, and names them all. */
-  private static List<String> hubsOf(Partner partner, Set<String> unsound) {
-    return partner.isHung() ? upToFirstSound(partner.detours(), unsound) : partner.detours();
+  /**
+   * A node whose disk hangs cannot tell which of its neighbours are sound, and names them all. The
+   * hub turns to them all, since another that hangs will not come by itself.
+   */
+  private List<String> hubsOf(Partner partner, Set<String> unsound) {
+    List<String> tried = upToFirstSound(partner.detours(), unsound);
+    return partner.isHung() && !tried.contains(context.identity().name())
+        ? tried
+        : partner.detours();
   }
 
   /** Those that fail stay neighbours, since only they can say that they have recovered. */

@@ -105,6 +105,13 @@ final class Echo {
     return views.getLast().members().stream().noneMatch(awaited::contains);
   }
 
+  /** Whether all that the latest view has heard from that member is that its disk hangs. */
+  boolean showsHung(List<Sources> parts, String member) {
+    List<Sources> latest =
+        parts.stream().filter(part -> part.view() == views.getLast().id()).toList();
+    return namesIn(latest, Sources::hung).contains(member) && !heardIn(latest).contains(member);
+  }
+
   private Set<String> heardIn(List<Sources> parts) {
     Set<String> names = namesIn(parts, Sources::members);
     names.add(self);

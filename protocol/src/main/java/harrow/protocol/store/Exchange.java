@@ -58,6 +58,7 @@ final class Exchange {
   private final Detours detours;
   private final Map<Partner, Partial> partials = new HashMap<>();
   private long partialsUs = NEVER;
+  private boolean hasHadDamage;
   private Gathered gathered = Gathered.NOTHING;
   private @Nullable List<Long> fingerprints;
 
@@ -138,6 +139,12 @@ final class Exchange {
     gathered = gathered == Gathered.RECORDS ? Gathered.CLOCKS : gathered;
   }
 
+  /** A mended store has the fingerprints that it last offered, and yet has more to give. */
+  void onDamage() {
+    hasHadDamage = true;
+    onLoss();
+  }
+
   /** How many replies this node awaits from that device. */
   long asksTo(String device) {
     return partners.stream()
@@ -162,7 +169,7 @@ final class Exchange {
       nextUs = Math.min(nextUs, partner.answer());
       boolean gainedFiles = partner.filePull.takeGain();
       if (partner.pull.takeGain() || gainedFiles) {
-        others(partner).forEach(Partner::announce);
+        others(partner).forEach(hasHadDamage ? Partner::offerAgain : Partner::announce);
       }
       if (fetching) {
         partner.compare(() -> fingerprints(partner, false));
@@ -295,6 +302,10 @@ final class Exchange {
   /** Nobody makes an offer in a group whose members have stored nothing. */
   boolean hasOffers() {
     return partners.stream().anyMatch(Partner::hasOffered);
+  }
+
+  boolean isHung(String member) {
+    return echo.showsHung(sourcesOf(partners.stream()), member);
   }
 
   boolean isMember() {

@@ -82,6 +82,9 @@ final class Feed {
 
   boolean isReissue;
 
+  /** The highest number that a neighbour was not given, for want of time left, or 0. */
+  long withheldSeq;
+
   Feed(String group, FeedHeader header, Credential author) {
     this.header = header;
     this.author = author;

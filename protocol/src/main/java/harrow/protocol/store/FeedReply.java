@@ -99,7 +99,9 @@ final class FeedReply {
                         && row.seq() == pending.post().seq() + 1);
             if (wanted) {
               HeldPost held = HeldPost.of(feed, row);
-              flush(held.leftUs(nowUs) > 0 ? held : null);
+              boolean isOver = held.leftUs(nowUs) == 0;
+              feed.withheldSeq = Math.max(feed.withheldSeq, isOver ? row.seq() : 0);
+              flush(isOver ? null : held);
             }
             return wanted;
           });

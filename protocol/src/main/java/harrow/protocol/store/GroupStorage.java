@@ -79,5 +79,8 @@ public interface GroupStorage {
   /** Whether damaged records have been found and removed since this was last asked. */
   boolean removeDamaged();
 
+  /** Whether some have been found that may still be there. */
+  boolean hasDamaged();
+
   PostStorage posts();
 }

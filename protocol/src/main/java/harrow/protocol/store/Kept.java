@@ -248,7 +248,11 @@ public final class Kept {
       receipts().reviewHolders();
       changed |= !posts.feeds.all().isEmpty();
     }
-    if (posts.takeDamage() || reach.takeRefetch()) {
+    if (posts.takeDamage()) {
+      exchange.onDamage();
+      return nowUs;
+    }
+    if (reach.takeRefetch()) {
 
       exchange.fetchAgain();
       return nowUs;
@@ -263,14 +267,18 @@ public final class Kept {
     if (posts.feeds.all().isEmpty()) {
       return nextUs;
     }
-    return Math.min(nextUs, Math.min(posts.advance(), receipts().advance()));
+    nextUs = Math.min(nextUs, Math.min(posts.advance(), receipts().advance()));
+    if (posts.takeNews()) {
+      exchange.announce();
+      return nowUs;
+    }
+    return nextUs;
   }
 
   /** Writes what is only in memory so far. It runs before every commit. */
   void save() {
     if (loaded != null) {
-      boolean reissued = loaded.writer.reissue(loaded.posts.takeOutdone());
-      if (loaded.posts.keys.takeNews() || reissued) {
+      if (loaded.writer.reissue(loaded.posts.takeOutdone())) {
         exchange.announce();
       }
       if (ownCameBack) {

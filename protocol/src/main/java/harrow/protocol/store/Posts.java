@@ -45,6 +45,7 @@ final class Posts {
 
   private long dueUs;
   private long sweepUs;
+  private boolean owesOffer;
   private long forgetUs;
   private boolean hasDamage;
 
@@ -154,6 +155,13 @@ final class Posts {
     return true;
   }
 
+  /** Whether neighbours should hear of a tombstone, or of an expiry that they have missed. */
+  boolean takeNews() {
+    boolean any = keys.takeNews() || owesOffer;
+    owesOffer = false;
+    return any;
+  }
+
   List<HeldPost> takeOutdone() {
     List<HeldPost> taken = List.copyOf(outdone);
     outdone.clear();
@@ -184,6 +192,7 @@ final class Posts {
   private boolean noteExpired(Feed feed, long seq) {
     boolean isNews = seq > feed.expiredSeq && !feed.isFile();
     if (isNews) {
+      owesOffer |= feed.withheldSeq > feed.expiredSeq;
       feed.expiredSeq = seq;
       bereft.put(feed, reach.view());
     }

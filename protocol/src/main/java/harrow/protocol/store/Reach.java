@@ -85,7 +85,7 @@ final class Reach {
   }
 
   boolean isPresent(String member) {
-    return exchange.hasCompany() && members.contains(member);
+    return exchange.hasCompany() && members.contains(member) && !exchange.isHung(member);
   }
 
   /** Whether those that are not in the view have had the time to be. */

@@ -200,7 +200,11 @@ public final class Replica {
         };
     records.shelf.arrivals(RecordKind.VALUE, cursor, page);
     return new Page(
-        page.values, page.end, page.bytes < maxBytes, reported == Gathered.RECORDS, trouble());
+        page.values,
+        page.end,
+        page.bytes < maxBytes,
+        reported == Gathered.RECORDS && !records.shelf.hasDamaged(),
+        trouble());
   }
 
   long asksTo(String device) {
@@ -246,7 +250,7 @@ public final class Replica {
     nextUs = Math.min(nextUs, reviewOverflow(nowUs));
     nextUs = Math.min(nextUs, records.keepNotes());
     if (records.shelf.removeDamaged()) {
-      exchange.fetchAgain();
+      exchange.onDamage();
       nextUs = nowUs;
     }
     return Math.min(nextUs, Math.max(expiryUs, sweepUs));
