@@ -17,6 +17,9 @@ class DatesTest {
   private final Pair pair = new Pair();
   private final Pair.Client ana = pair.join(pair.ana);
 
+  /** Of the receiver, as its datagrams arrive. */
+  private long backlogBytes;
+
   @ParameterizedTest
   @ValueSource(ints = {1, Payload.MAX_BYTES})
   void beforeItsNodeReadsItAndWhileThatHoldsIt(int bytes) {
@@ -51,6 +54,13 @@ class DatesTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void theSureDateCountsTheWaitsAtBothEnds(boolean reversed) {
+    assertThat(sureAgeOfOneThatWaited3sAndThen8s(true, reversed)).isBetween(10_990L, 11_001L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void evenIfDeliveryMustWaitForALaterPoll(boolean reversed) {
+    backlogBytes = Pace.LIMIT_BYTES;
     assertThat(sureAgeOfOneThatWaited3sAndThen8s(true, reversed)).isBetween(10_990L, 11_001L);
   }
 
@@ -108,10 +118,12 @@ class DatesTest {
     List<Runnable> detained = pair.detain();
     pair.nowUs += 8_000_000;
     long nowMs = pair.nowUs / 1000;
+    to.backlogBytes = backlogBytes;
     for (Runnable arrival : detained) {
       to.node.protocol().waited(pair.nowUs, paused ? 8_000_000 : 0);
       arrival.run();
     }
+    to.backlogBytes = 0;
     return nowMs - to.await(Notice.Message.class).message().sureDateMs().orElseThrow();
   }
 

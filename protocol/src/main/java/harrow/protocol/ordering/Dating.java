@@ -39,21 +39,21 @@ final class Dating {
   private final Agenda agenda;
   private final long slipBeforeUs;
   private final long beganUs;
-  private final boolean sequencer;
-  private long submittedUs;
+
+  private long arrivedUs;
   private long settledUs = Agenda.NEVER;
 
-  Dating(Agenda agenda, boolean sequencer) {
+  Dating(Agenda agenda) {
     slipBeforeUs = agenda.slipUs();
-    this.sequencer = sequencer;
+
     this.agenda = agenda;
     beganUs = cameUs();
-    submittedUs = beganUs;
+    arrivedUs = beganUs;
   }
 
-  /** The sequencer delivers what it is handed only at a later poll. */
-  void onSubmit() {
-    submittedUs = Math.max(submittedUs, cameUs());
+  /** Entries have come, which may be delivered only at a later poll. */
+  void onArrival() {
+    arrivedUs = Math.max(arrivedUs, cameUs());
   }
 
   /** The view has begun at every member by now. */
@@ -74,10 +74,7 @@ final class Dating {
     long sealedUs = beganUs + viewUs;
     if (!own) {
       long skewUs = Math.max(SKEW_US, settledUs - beganUs) + slippedUs();
-      sealedUs =
-          Math.min(
-              sealedUs + skewUs + viewUs / Promised.CLOCK_DRIFT,
-              sequencer ? submittedUs : cameUs());
+      sealedUs = Math.min(sealedUs + skewUs + viewUs / Promised.CLOCK_DRIFT, arrivedUs);
     }
     return Math.min(sealedUs, agenda.nowUs()) / MS - ages.messageMs;
   }
@@ -86,9 +83,7 @@ final class Dating {
    * Counts only waits that one clock has timed, so a clock that loses time cannot make it early.
    */
   long sureDateMs(Ages ages, boolean own) {
-    return own
-        ? dateMs(ages, true)
-        : Math.min(sequencer ? submittedUs : cameUs(), agenda.nowUs()) / MS - ages.messageMs;
+    return own ? dateMs(ages, true) : Math.min(arrivedUs, agenda.nowUs()) / MS - ages.messageMs;
   }
 
   private long slippedUs() {

@@ -141,7 +141,7 @@ public final class View {
     marked.stream().forEach(place -> log.append(Entry.marker(place, 0)));
     Signatures signatures = new Signatures(context, roster);
     envelopes = new Envelopes(signatures, key, roster.size(), me);
-    dating = new Dating(station.agenda, isSequencer());
+    dating = new Dating(station.agenda);
     stability =
         new Stability(
             new Stability.Scope(station, context.links, context.group, id, roster, me, sequencer),
@@ -189,7 +189,7 @@ public final class View {
       }
       case StreamFrame.Submit _ when flow.isShedding() -> {}
       case StreamFrame.Submit submit -> {
-        dating.onSubmit();
+        dating.onArrival();
         flow.submit(from, submit.entries());
       }
     }
@@ -201,6 +201,7 @@ public final class View {
     }
     if (!isSequencer() && !run.entries().isEmpty()) {
       trim();
+      dating.onArrival();
       dropped |= !gaps.add(run.first(), run.entries());
       deliver();
     }
@@ -244,6 +245,7 @@ public final class View {
   public void takeTail(long first, List<Entry> tagged) {
     long before = log.carried();
     trim();
+    dating.onArrival();
     gaps.add(first, Tails.check(witness(), first, tagged));
     fetchedWeight += (int) (log.carried() - before);
   }
