@@ -6,6 +6,6 @@
 
 **Cause.** A new mirror announces no clearing of a value that it never had.
 
-**Fix.** A stored session remembers the topics whose values it was given, and is sent their clearings. To send it all clearings would repeat thousands at every restart.
+**Fix.** The bridge remembers which topics had values, and sends their clearings, at QoS 1 or more. To send all clearings would repeat thousands at every restart.
 
 **Test.** `MissedTest.aClearingThatCameWhileTheNodeWasAwayReachesThoseWhoHadTheValue`; `AutosaveTest.aValueThatWasClearedMeanwhileIsClearedForIt`.

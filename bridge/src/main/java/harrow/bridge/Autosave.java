@@ -31,6 +31,7 @@ final class Autosave {
   private record Batch(
       Map<String, Revision> revisions,
       Map<String, String> cursors,
+      long standing,
       long beganMs,
       CompletableFuture<Optional<String>> failure) {}
 
@@ -45,6 +46,7 @@ final class Autosave {
   private Map<String, Revision> saved = Map.of();
   private Map<String, String> savedCursors = Map.of();
   private Optional<Batch> batch = Optional.empty();
+  private long savedStanding;
   private long restUntilMs;
   private boolean failing;
 
@@ -65,6 +67,7 @@ final class Autosave {
     needed
         .keySet()
         .retainAll(sessions.stream().flatMap(each -> each.groups().stream()).collect(toSet()));
+    broker.standing().restore(files.readRetained(broker::log));
     broker.cursors().start(needed);
     broker.sessions().restore(sessions);
   }
@@ -99,6 +102,7 @@ final class Autosave {
     if (!failing) {
       saved = done.revisions;
       savedCursors = done.cursors;
+      savedStanding = done.standing;
       filed.retainAll(saved.keySet());
     }
     long nowMs = broker.nowMs();
@@ -121,11 +125,17 @@ final class Autosave {
     List<String> ended = filed.stream().filter(client -> !revisions.containsKey(client)).toList();
     Map<String, String> cursors = broker.cursors().copy();
     var moved = Optional.of(cursors).filter(not(savedCursors::equals));
-    if (!changed.isEmpty() || !ended.isEmpty() || moved.isPresent()) {
+    long standing = broker.standing().revision();
+    var topics =
+        Optional.of(broker.standing())
+            .filter(_ -> standing != savedStanding)
+            .map(StandingValues::copy);
+    if (!changed.isEmpty() || !ended.isEmpty() || moved.isPresent() || topics.isPresent()) {
       filed.addAll(revisions.keySet());
       Moment now = now();
-      var failure = CompletableFuture.supplyAsync(() -> write(changed, ended, moved, now), disk);
-      batch = Optional.of(new Batch(revisions, cursors, now.uptimeMs(), failure));
+      var failure =
+          CompletableFuture.supplyAsync(() -> write(changed, ended, moved, topics, now), disk);
+      batch = Optional.of(new Batch(revisions, cursors, standing, now.uptimeMs(), failure));
     }
   }
 
@@ -133,11 +143,15 @@ final class Autosave {
       List<SavedSession> changed,
       List<String> ended,
       Optional<Map<String, String>> cursors,
+      Optional<List<String>> topics,
       Moment now) {
     try {
       files.write(changed, ended, now);
       if (cursors.isPresent()) {
         files.writeCursors(cursors.get());
+      }
+      if (topics.isPresent()) {
+        files.writeRetained(topics.get());
       }
       return Optional.empty();
     } catch (IOException e) {

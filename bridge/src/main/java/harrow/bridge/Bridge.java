@@ -92,7 +92,6 @@ public final class Bridge implements AutoCloseable {
     groups =
         new NodeGroups(
             socket,
-            "harrow mqtt " + settings.listen().getPort(),
             loop,
             settings.keep(),
             event -> pass(() -> on(event)),

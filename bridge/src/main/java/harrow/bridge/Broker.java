@@ -37,6 +37,7 @@ final class Broker {
   private final KeptCursors cursors;
   private final Refill refill;
   private final NodePulse pulse;
+  private final StandingValues standing = new StandingValues();
   private final Guesses guesses = new Guesses();
   private final Map<String, Connection> connections = new HashMap<>();
   private final Map<String, Outbox> outboxes = new HashMap<>();
@@ -52,9 +53,9 @@ final class Broker {
     this.spare = spare;
     this.lanes = new Lanes(groups, clock, this::passOnOwn);
     this.wills = new Wills(this, groups);
-    this.deliveries = new Deliveries(lanes, sessions, local, clock, this::log);
+    this.deliveries = new Deliveries(lanes, sessions, local, standing, clock, this::log);
     this.cursors = new KeptCursors(groups, lanes, sessions);
-    this.refill = new Refill(groups, sessions);
+    this.refill = new Refill(groups, sessions, clock);
     this.pulse = new NodePulse(groups, this::onSilence);
   }
 
@@ -196,7 +197,7 @@ final class Broker {
 
   private void passOnOwn(String id, Dated kept) {
     if (cursors.isFirst(id)) {
-      kept.at(nowMs()).ifPresent(publication -> sessions.offerKept(publication, id, false));
+      kept.at(nowMs()).ifPresent(publication -> sessions.offerKept(publication, id));
     }
   }
 
@@ -300,6 +301,10 @@ final class Broker {
 
   Sessions sessions() {
     return sessions;
+  }
+
+  StandingValues standing() {
+    return standing;
   }
 
   KeptCursors cursors() {

@@ -18,6 +18,7 @@ final class Deliveries {
   private final Lanes lanes;
   private final Sessions sessions;
   private final LocalTopics local;
+  private final StandingValues standing;
   private final LongSupplier clock;
   private final Consumer<String> log;
   private final Map<String, Mirror> mirrors = new TreeMap<>();
@@ -26,8 +27,14 @@ final class Deliveries {
   private long sweepAtMs = Long.MIN_VALUE;
 
   Deliveries(
-      Lanes lanes, Sessions sessions, LocalTopics local, LongSupplier clock, Consumer<String> log) {
+      Lanes lanes,
+      Sessions sessions,
+      LocalTopics local,
+      StandingValues standing,
+      LongSupplier clock,
+      Consumer<String> log) {
     this.local = local;
+    this.standing = standing;
     this.lanes = lanes;
     this.sessions = sessions;
     this.clock = clock;
@@ -43,7 +50,7 @@ final class Deliveries {
   }
 
   void onKept(Event.Message message, String id) {
-    onMessage(message, publication -> sessions.offerKept(publication, id, false));
+    onMessage(message, publication -> sessions.offerKept(publication, id));
   }
 
   private void onMessage(Event.Message message, Consumer<Publication> subscribers) {
@@ -126,7 +133,6 @@ final class Deliveries {
   }
 
   private Mirror mirror(String group) {
-    return mirrors.computeIfAbsent(
-        group, _ -> new Mirror(clock, sessions::offer, sessions::offerOldClearing));
+    return mirrors.computeIfAbsent(group, _ -> new Mirror(clock, sessions::offer, standing));
   }
 }

@@ -33,9 +33,6 @@ import org.jspecify.annotations.Nullable;
 final class Inbox {
   static final long MOST_BYTES = 16 << 20;
 
-  /** Kept messages can wait on the node's disk, so they leave the last quarter to the others. */
-  private static final long MOST_KEPT_BYTES = MOST_BYTES / 4 * 3;
-
   private static final int ENTRY_BYTES = 256;
 
   /** What a retained message takes here, since its body is held elsewhere anyway. */
@@ -142,8 +139,8 @@ final class Inbox {
     return bytes > MOST_BYTES / 2;
   }
 
-  boolean hasRoomForKept() {
-    return bytes < MOST_KEPT_BYTES;
+  boolean hasRoomFor(Publication publication) {
+    return bytes + ENTRY_BYTES + publication.packetBytes(2) <= MOST_BYTES;
   }
 
   /** Grows whenever {@link #owed} may have changed. */

@@ -92,7 +92,7 @@ final class KeptCursors {
     String group = message.group();
     if (!lanes.of(group).awaits(message.id())) {
       if (isFirst(message.id())) {
-        sessions.offerKept(Envelope.unwrap(message), message.id(), true);
+        sessions.offerKept(Envelope.unwrap(message), message.id());
       }
     } else if (cursors.get(group) instanceof String before) {
       holds.merge(

@@ -45,7 +45,7 @@ final class Mirror {
 
   private final LongSupplier clock;
   private final Consumer<Publication> subscribers;
-  private final Consumer<Publication> oldClearings;
+  private final StandingValues standing;
 
   /** The store's own limits bound these two. */
   private final NavigableMap<String, Version> values = new TreeMap<>();
@@ -54,12 +54,8 @@ final class Mirror {
   private final SequencedMap<String, Version> clearings = new LinkedHashMap<>();
   private boolean caughtUp;
 
-  /**
-   * @param oldClearings takes those of values that it never had, though an earlier mirror may have
-   */
-  Mirror(
-      LongSupplier clock, Consumer<Publication> subscribers, Consumer<Publication> oldClearings) {
-    this.oldClearings = oldClearings;
+  Mirror(LongSupplier clock, Consumer<Publication> subscribers, StandingValues standing) {
+    this.standing = standing;
     this.clock = clock;
     this.subscribers = subscribers;
   }
@@ -161,12 +157,14 @@ final class Mirror {
             .toList();
     for (Version version : due) {
       boolean isNews = values.containsKey(version.topic()) || (caughtUp && !now(version).isEmpty());
+      boolean stood = standing.has(version.topic());
       early.remove(version.topic());
       keep(version);
       if (isNews) {
         subscribers.accept(now(version));
-      } else if (now(version).isEmpty()) {
-        oldClearings.accept(now(version));
+      } else if (stood && now(version).isEmpty()) {
+        // It is for stored sessions, whose clients may be away.
+        subscribers.accept(now(version).atLeastOnce());
       }
     }
   }
@@ -195,6 +193,7 @@ final class Mirror {
   }
 
   private void keep(Version version) {
+    standing.note(version.dated().publication());
     if (version.dated().publication().isEmpty()) {
       values.remove(version.topic());
       clearings.putLast(version.topic(), version);

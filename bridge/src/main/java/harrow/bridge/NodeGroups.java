@@ -26,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 /** The groups of a real node, whose answers are passed to the event loop in the node's order. */
 final class NodeGroups implements Groups {
   private final Client client;
-  private final String consumer;
   private final Executor loop;
   private final Optional<Duration> keep;
   private final Consumer<KeptEvent> keptListener;
@@ -38,7 +37,6 @@ final class NodeGroups implements Groups {
   /** The consumers are called on the library's thread. */
   NodeGroups(
       Path socket,
-      String consumer,
       Executor loop,
       Optional<Duration> keep,
       Consumer<Event> listener,
@@ -46,7 +44,6 @@ final class NodeGroups implements Groups {
       Consumer<KeptEvent> keptListener,
       Consumer<KeptEvent> follower)
       throws IOException {
-    this.consumer = consumer;
     this.keep = keep;
     this.keptListener = keptListener;
     this.follower = follower;
@@ -69,7 +66,7 @@ final class NodeGroups implements Groups {
 
   @Override
   public CompletableFuture<Optional<String>> join(String group) {
-    client.keeping().listen(group, consumer, keptListener);
+    client.keeping().listen(group, "harrow mqtt", keptListener);
     return answer(
         client
             .join(group)

@@ -1,51 +1,76 @@
 package harrow.bridge;
 
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.stream.Collectors;
 
 /** The ids of the kept messages for which one session has had no room. The node's disk has them. */
 final class Postponed {
   /** An id is shared among the sessions, so this is its place in a set. */
-  static final int ENTRY_BYTES = 48;
+  private static final int ENTRY_BYTES = 48;
 
   /** Beyond it the session misses them, and is told so. */
   private static final int MOST = 100_000;
 
-  private final Map<String, Set<String>> byGroup = new HashMap<>();
+  private static final long MOST_BYTES_AT_HAND = Inbox.MOST_BYTES / 4;
+
+  private final Map<String, SequencedSet<String>> byGroup = new HashMap<>();
+
+  /**
+   * Those that only wait for their turn. Without them, a steady flow would outrun every reading.
+   */
+  private final Map<String, Dated> atHand = new HashMap<>();
+
+  private long bytesAtHand;
   private int count;
 
   /** Returns false if there is no room even for that. */
-  boolean add(String group, String id) {
+  boolean add(String group, String id, Optional<Dated> message) {
     if (count >= MOST) {
       return false;
     }
-    count += byGroup.computeIfAbsent(group, _ -> new HashSet<>()).add(id) ? 1 : 0;
+    if (byGroup.computeIfAbsent(group, _ -> new LinkedHashSet<>()).add(id)) {
+      count++;
+      if (message.isPresent() && bytesAtHand < MOST_BYTES_AT_HAND) {
+        atHand.put(id, message.get());
+        bytesAtHand += message.get().publication().packetBytes(1);
+      }
+    }
     return true;
   }
 
   void remove(String group, String id) {
     if (byGroup.get(group) instanceof Set<String> ids && ids.remove(id)) {
       count--;
+      bytesAtHand -=
+          atHand.remove(id) instanceof Dated held ? held.publication().packetBytes(1) : 0;
       byGroup.remove(group, Set.of());
     }
+  }
+
+  Optional<Dated> atHand(String id) {
+    return Optional.ofNullable(atHand.get(id));
   }
 
   Set<String> groups() {
     return byGroup.keySet();
   }
 
+  /** Oldest first. */
   Set<String> of(String group) {
-    return byGroup.getOrDefault(group, Set.of());
+    return byGroup.get(group) instanceof Set<String> ids ? ids : Set.of();
   }
 
   long bytes() {
     return (long) ENTRY_BYTES * count;
   }
 
-  Map<String, Set<String>> copy() {
-    return groups().stream().collect(Collectors.toMap(g -> g, g -> Set.copyOf(of(g))));
+  Map<String, List<String>> copy() {
+    return groups().stream().collect(Collectors.toMap(g -> g, g -> List.copyOf(of(g))));
   }
 }

@@ -36,6 +36,10 @@ record Publication(
     return new Publication(topic, body, qos, flag, properties, origin);
   }
 
+  Publication atLeastOnce() {
+    return new Publication(topic, body, Math.max(1, qos), retain, properties, origin);
+  }
+
   Publication withoutBody() {
     return new Publication(topic, new byte[0], qos, retain, properties, origin);
   }

@@ -5,14 +5,17 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongSupplier;
 
 /** Reads from the node's disk what sessions have {@link Postponed}, once they have room for it. */
 final class Refill {
   private final Groups groups;
   private final Sessions sessions;
+  private final LongSupplier clock;
   private final Set<String> reading = new HashSet<>();
 
-  Refill(Groups groups, Sessions sessions) {
+  Refill(Groups groups, Sessions sessions, LongSupplier clock) {
+    this.clock = clock;
     this.groups = groups;
     this.sessions = sessions;
   }
@@ -39,7 +42,8 @@ final class Refill {
             .thenAccept(failure -> {
               reading.remove(group);
               if (failure.isEmpty()) {
-                takers.forEach((session, sought) -> session.onNotHeld(group, sought));
+                takers.forEach(
+                    (session, sought) -> session.onRefilled(group, sought, clock.getAsLong()));
               }
             });
   }

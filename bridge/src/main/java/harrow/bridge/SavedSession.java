@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * What outlasts the bridge of one session, and its form as JSON.
@@ -23,7 +22,6 @@ import java.util.Set;
  * @param expiryMs how long it lasts once its client is away
  * @param awayUntilMs when it ends, or 0 while its client is connected
  * @param postponed see {@link Postponed}
- * @param values see {@link Session#values}
  */
 record SavedSession(
     String clientId,
@@ -33,8 +31,7 @@ record SavedSession(
     Map<String, MqttSubscriptionOption> filters,
     List<Inbox.Owed> owed,
     String origin,
-    Map<String, Set<String>> postponed,
-    List<String> values) {
+    Map<String, List<String>> postponed) {
   private static final int VERSION = 2;
   private static final Envelope.Id NO_ID = new Envelope.Id("saved", 0);
 
@@ -81,8 +78,7 @@ record SavedSession(
       List<Filter> filters,
       List<Message> messages,
       String origin,
-      Map<String, Set<String>> postponed,
-      List<String> values) {}
+      Map<String, List<String>> postponed) {}
 
   byte[] encode(Moment now) throws IOException {
     List<Filter> listed = new ArrayList<>();
@@ -119,8 +115,7 @@ record SavedSession(
             listed,
             messages,
             origin,
-            postponed,
-            values));
+            postponed));
   }
 
   /**
@@ -176,12 +171,11 @@ record SavedSession(
         filters,
         owed,
         form.origin,
-        form.postponed,
-        form.values);
+        form.postponed);
   }
 
   private static void upgrade(ObjectNode old) {
-    old.put("version", VERSION).put("origin", Envelope.newRun()).putArray("values");
+    old.put("version", VERSION).put("origin", Envelope.newRun());
     old.putObject("postponed");
     for (JsonNode message : old.path("messages")) {
       if (message instanceof ObjectNode fields) {

@@ -1,11 +1,10 @@
 package harrow.bridge;
 
 import io.netty.handler.codec.mqtt.MqttSubscriptionOption;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -26,9 +25,6 @@ final class Session {
   final Map<Integer, CompletableFuture<Verdict>> unreleased = new HashMap<>();
 
   final Postponed postponed = new Postponed();
-
-  /** The retained topics whose values a stored session was last given, and not their clearings. */
-  final Set<String> values = new HashSet<>();
 
   private Runnable whenFull = () -> {};
 
@@ -114,13 +110,14 @@ final class Session {
     offer(publication, () -> false);
   }
 
-  /** A late one also waits for those before it. A live one may overtake them, as at any client. */
-  void offerKept(Publication publication, String id, boolean late) {
+  void offerKept(Dated message, String id) {
+    Publication publication = message.publication();
     String group = publication.group();
-    boolean waits =
-        !inbox.hasRoomForKept()
-            || (postponed.groups().contains(group) && (late || inbox.isBehind()));
-    offer(publication, () -> waits && postponed.add(group, id));
+    offer(
+        publication,
+        () ->
+            (postponed.groups().contains(group) || !inbox.hasRoomFor(publication))
+                && postponed.add(group, id, Optional.of(message).filter(_ -> !inbox.isBehind())));
   }
 
   /** Takes a kept message if it has postponed it. Returns false if it still has no room. */
@@ -128,7 +125,7 @@ final class Session {
     if (!postponed.of(publication.group()).contains(id)) {
       return true;
     }
-    if (!inbox.hasRoomForKept()) {
+    if (!inbox.hasRoomFor(publication)) {
       return false;
     }
     postponed.remove(publication.group(), id);
@@ -137,11 +134,23 @@ final class Session {
     return true;
   }
 
-  /** Those of these that it has not been given are no longer on the node's disk. */
-  void onNotHeld(String group, Set<String> sought) {
-    if (!Collections.disjoint(postponed.of(group), sought)) {
-      sought.forEach(id -> postponed.remove(group, id));
+  /**
+   * The node's whole log has been read, so those of the sought that it still lacks are not there.
+   */
+  void onRefilled(String group, Set<String> sought, long nowMs) {
+    boolean lost = false;
+    for (String id : List.copyOf(postponed.of(group))) {
+      Optional<Dated> held = postponed.atHand(id);
+      Optional<Publication> left = held.flatMap(message -> message.at(nowMs));
+      if ((held.isEmpty() && !sought.contains(id))
+          || (left.isPresent() && !refill(left.get(), id))) {
+        break;
+      }
+      lost |= held.isEmpty();
+      postponed.remove(group, id);
       changes++;
+    }
+    if (lost) {
       inbox.noteGap(group, "expired");
       overflow();
     }
@@ -182,9 +191,6 @@ final class Session {
     if (!taken) {
       inbox.noteGap(publication.group(), "slow");
       overflow();
-    } else if (publication.retain() && isStored()) {
-      String topic = publication.topic();
-      changes += (publication.isEmpty() ? values.remove(topic) : values.add(topic)) ? 1 : 0;
     }
   }
 

@@ -25,11 +25,13 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * A directory with one file for each stored session, and one for the cursors of kept messages. One
- * bridge holds it at a time.
+ * A directory with one file for each stored session, one for the cursors of kept messages, and one
+ * for the retained topics. One bridge holds it at a time.
  */
 final class SessionFiles implements AutoCloseable {
   private static final String CURSORS = "cursors";
+
+  private static final String RETAINED = "retained";
 
   private final Path directory;
   private final FileChannel lock;
@@ -94,6 +96,21 @@ final class SessionFiles implements AutoCloseable {
    */
   void writeCursors(Map<String, String> cursors) throws IOException {
     replace(directory.resolve(CURSORS), SavedCursors.encode(cursors));
+  }
+
+  List<String> readRetained(Consumer<String> log) {
+    Path file = directory.resolve(RETAINED);
+    try {
+      return Files.exists(file) ? Files.readAllLines(file) : List.of();
+    } catch (IOException e) {
+      log.accept("sessions may miss clearings, since %s cannot be read: %s".formatted(file, e));
+      return List.of();
+    }
+  }
+
+  /** It must follow {@link #write}, so that no clearing is forgotten before a session has it. */
+  void writeRetained(List<String> topics) throws IOException {
+    replace(directory.resolve(RETAINED), String.join("\n", topics).getBytes(UTF_8));
   }
 
   private void replace(Path file, byte[] bytes) throws IOException {

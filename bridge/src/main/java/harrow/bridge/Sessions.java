@@ -5,6 +5,7 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -81,8 +82,7 @@ final class Sessions {
         session.subscriptions.copy(),
         session.inbox.owed(),
         session.origin,
-        session.postponed.copy(),
-        List.copyOf(session.values));
+        session.postponed.copy());
   }
 
   /** Takes the sessions of an earlier run. Each has missed whatever came while no bridge ran. */
@@ -95,8 +95,8 @@ final class Sessions {
         saved.owed().forEach(session.inbox::restore);
         saved
             .postponed()
-            .forEach((group, ids) -> ids.forEach(id -> session.postponed.add(group, id)));
-        session.values.addAll(saved.values());
+            .forEach((group, ids) ->
+                ids.forEach(id -> session.postponed.add(group, id, Optional.empty())));
         away.put(session.clientId, new Away(session, saved.awayUntilMs()));
         for (String group : saved.groups()) {
           session.inbox.noteGap(group, "rejoin");
@@ -117,15 +117,9 @@ final class Sessions {
     all().forEach(session -> session.offer(publication));
   }
 
-  void offerKept(Publication publication, String id, boolean late) {
-    all().forEach(session -> session.offerKept(publication, id, late));
-  }
-
-  /** A clearing that is no news to the bridge, for those who had the value before it was away. */
-  void offerOldClearing(Publication clearing) {
-    all().stream()
-        .filter(session -> session.values.contains(clearing.topic()))
-        .forEach(session -> session.offer(clearing));
+  void offerKept(Publication publication, String id) {
+    Dated message = new Dated(publication, broker.nowMs());
+    all().forEach(session -> session.offerKept(message, id));
   }
 
   void tick() {
@@ -159,10 +153,7 @@ final class Sessions {
   }
 
   private static long ownBytes(Session session) {
-    return session.subscriptions.bytes()
-        + session.postponed.bytes()
-        + (long) Postponed.ENTRY_BYTES * session.values.size()
-        + session.origin.length();
+    return session.subscriptions.bytes() + session.postponed.bytes() + session.origin.length();
   }
 
   private void discard(Session session) {

@@ -10,6 +10,7 @@ import harrow.client.KeptEvent;
 import harrow.client.KeptMessage;
 import harrow.client.Payload;
 import harrow.client.StoreEvent;
+import harrow.testing.OpenBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,7 +18,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -176,14 +176,21 @@ class AutosaveTest {
 
     start();
     rig.disk.addAll(messages);
-    StringBuilder heard = new StringBuilder(rig.say(STORED).replace("2020", ""));
-    for (int packetId = 1; packetId <= 500; packetId++) {
-      rig.pass(1);
-      heard.append(rig.say("4002%04x".formatted(packetId)).replace("2020", ""));
+    assertThat(rig.readAll(500, _ -> {})).containsSubsequence(Rig.numbers(500));
+  }
+
+  @Test
+  @OpenBug(id = "B616", failsWith = "the bytes saved")
+  void aPayloadThatManySessionsHoldIsSavedOnce() throws IOException {
+    for (int i = 0; i < 20; i++) {
+      String connect = Rig.packet("10", "00044d515454 04 00 0000" + Rig.string("c" + i));
+      rig.connect(connect + "8206 0001 000167 01" + "e000");
     }
-    assertThat(heard.toString())
-        .containsSubsequence(
-            IntStream.range(0, 500).mapToObj(i -> Rig.hex("<" + i + ">")).toList());
+    rig.deliver("x".repeat(50_000));
+    stop();
+    assertThat(filesEndingIn("").stream().mapToLong(file -> file.toFile().length()).sum())
+        .as("the bytes saved")
+        .isLessThan(4 * 50_000);
   }
 
   @Test
@@ -247,7 +254,7 @@ class AutosaveTest {
         .isEqualTo(ACCEPTED + "3206000167000131" + "3206000167000232" + "3206000167000333");
   }
 
-  /** As after an upgrade, when the node knows nothing of what the bridge has had. */
+  /** As when the node has lost the bridge's last acknowledgements. */
   @Test
   void whatCameBeforeTheSavedCursorIsNotPassedOnAgain() throws IOException {
     rig.say(STORED + "8206 0001 000167 01" + "e000");

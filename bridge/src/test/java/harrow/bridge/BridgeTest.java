@@ -69,6 +69,20 @@ class BridgeTest {
 
   @Test
   @Timeout(60)
+  void itsNameAsAConsumerDoesNotDependOnItsPort(@TempDir Path directory) throws Exception {
+    try (var server = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
+      var starting = start(server, directory.resolve("s"));
+      try (SocketChannel node = greet(server);
+          Bridge bridge = starting.get()) {
+        publish(bridge, "3003000166");
+        assertThat(new BufferedReader(Channels.newReader(node, UTF_8)).readLine())
+            .contains("\"harrow mqtt\"");
+      }
+    }
+  }
+
+  @Test
+  @Timeout(60)
   void aValueRightBehindTheFirstViewIsHeardOnItsTopic(@TempDir Path directory) throws Exception {
     Path path = directory.resolve("s");
     try (var server = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {

@@ -10,6 +10,8 @@ import harrow.client.StoreEvent;
 import harrow.testing.OpenBug;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A bridge that keeps QoS 1 for twenty seconds. */
@@ -40,6 +42,33 @@ class KeptTest extends Rig {
     broker.on(late(sent.get(1)));
     pass(1000);
     assertThat(heard()).isEqualTo(publish("g", "1") + publish("g", "2") + publish("g", "3"));
+  }
+
+  @Test
+  void whatFitsASessionNeedsNoDisk() {
+    say(STORED + "8206 0001 000167 01" + "e000");
+    IntStream.range(0, 280).forEach(this::deliverLarge);
+    disk.clear();
+    assertThat(readAll(280, _ -> {})).containsSubsequence(numbers(280));
+  }
+
+  @Test
+  void aLiveOneWaitsForThoseThatWerePostponed() {
+    say(STORED + "8206 0001 000167 01" + "e000");
+    IntStream.range(0, 400).forEach(this::deliverLarge);
+    IntConsumer more =
+        read -> {
+          if (read % 2 == 0 && read < 400) {
+            deliverLarge(400 + read / 2);
+          }
+        };
+    assertThat(readAll(600, more)).containsSubsequence(numbers(600));
+  }
+
+  private void deliverLarge(int number) {
+    Payload text = new Payload.Text("%-50000s".formatted("<" + number + ">"));
+    disk.add(kept("b." + number, text, true, Duration.ofHours(1)));
+    broker.on(new KeptEvent.Live(message(OTHER, text), disk.getLast()));
   }
 
   /** The node is told that the first bridge has had the message, so it gives the second nothing. */

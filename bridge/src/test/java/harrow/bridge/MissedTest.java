@@ -7,6 +7,8 @@ import harrow.client.Payload;
 import harrow.client.Stamp;
 import harrow.client.StoreEvent;
 import harrow.client.Value;
+import io.netty.handler.codec.mqtt.MqttQoS;
+import io.netty.handler.codec.mqtt.MqttSubscriptionOption;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -107,6 +109,34 @@ class MissedTest extends Rig {
     broker.on(value("g/other", "3", ""));
     broker.on(new StoreEvent.CaughtUp("g"));
     assertThat(connect(STORED)).isEqualTo(ACCEPTED + packet("32", string("g/alarm") + "0002"));
+  }
+
+  @Test
+  void andDoesSoEvenIfItWasPublishedAtQos0() {
+    say(STORED + "8206 0001 000167 01");
+    broker.on(value("g", "1", "on"));
+    broker.on(new StoreEvent.CaughtUp("g"));
+    say("40020001");
+    loseTheNode();
+    regainTheNode();
+    broker.on(value("g", "2", "{\"mqtt\":\"g\",\"text\":\"\",\"qos\":0}"));
+    broker.on(new StoreEvent.CaughtUp("g"));
+    assertThat(connect(STORED)).isEqualTo(ACCEPTED + "32050001670002");
+  }
+
+  @Test
+  void valuesThatSessionsHaveReadTakeNoneOfTheirRoom() {
+    for (int i = 0; i < 10_000; i++) {
+      broker.on(value("g/" + i, "1", "on"));
+    }
+    for (int i = 0; i < 300; i++) {
+      Session session = broker.sessions().open("c" + i, false);
+      session.subscriptions.add("g/#", MqttSubscriptionOption.onlyFromQos(MqttQoS.AT_MOST_ONCE));
+      broker.sessions().close(session, 60);
+    }
+    broker.on(new StoreEvent.CaughtUp("g"));
+    pass(1000);
+    assertThat(broker.sessions().all()).hasSize(300);
   }
 
   @Test

@@ -27,6 +27,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 
 /** A broker between MQTT's bytes and a node that the test plays. It grants {@code g} (hex 67). */
 class Rig implements Groups {
@@ -185,6 +187,23 @@ class Rig implements Groups {
   void regainTheNode() {
     joins.clear();
     broker.on(new Event.Connected("a"));
+  }
+
+  /** Connects, acknowledges so many messages one by one, and returns them without their spaces. */
+  String readAll(int count, IntConsumer afterEach) {
+    StringBuilder heard = new StringBuilder(connect(STORED).replace("2020", ""));
+    for (int read = 0; read < count; read++) {
+      if (read % 10 == 0) {
+        pass(1);
+      }
+      heard.append(say("4002%04x".formatted(read + 1)).replace("2020", ""));
+      afterEach.accept(read);
+    }
+    return heard.toString();
+  }
+
+  static List<String> numbers(int count) {
+    return IntStream.range(0, count).mapToObj(i -> hex("<" + i + ">")).toList();
   }
 
   void confirmAll() {

@@ -78,6 +78,18 @@ class DiskIT {
     assertThat(ask(put("late", "\"text\":\"v\""))).contains("stored");
   }
 
+  /** Byte 63 ends SQLite's {@code user_version}, and a value is the same in both formats. */
+  @Test
+  void soIsOneOfTheLastFormat() {
+    start("");
+    ask(put("early", "\"text\":\"v\""));
+    stop();
+    ana.run("printf '\\2' | dd of=$(echo " + STATE + "/store/*.db) bs=1 seek=63 conv=notrunc");
+    ana.run("mount -o remount,bind,ro /run/disk");
+    start("");
+    assertThat(watchAndPut()).contains("\"early\"");
+  }
+
   @Test
   void theManualsStepsBackUpAndRestore() throws Exception {
     List<String> steps =

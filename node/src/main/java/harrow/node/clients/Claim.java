@@ -19,12 +19,19 @@ final class Claim {
   /** It is null until the disk has taken the claim. */
   @Nullable Stamp stamp;
 
+  boolean withdrawn;
+
   Claim(long id, Session owner, StoreRequest.Claim request, int bytes) {
     this.id = id;
     this.owner = owner;
     this.bytes = bytes;
     name = request.name();
     will = request.will();
+  }
+
+  /** A later claim of its name has been withdrawn, and the disk may hold that and its end. */
+  void outlast(Stamp later) {
+    stamp = stamp == null ? null : new Stamp(later.timeUs() + 1, stamp.digest());
   }
 
   /** Work for the store's thread, which writes the claim again if the disk has lost it. */

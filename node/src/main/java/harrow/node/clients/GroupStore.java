@@ -170,8 +170,7 @@ final class GroupStore {
           @Override
           public boolean abandon(boolean started) {
             if (started && id == wills.idOf(session, claim.name())) {
-              wills.release(
-                  session, new StoreRequest.Release(group, "", claim.name(), false), _ -> {});
+              wills.withdraw(session, claim.name());
             }
             return !started;
           }

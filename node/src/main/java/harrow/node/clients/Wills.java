@@ -135,8 +135,13 @@ final class Wills implements Outlet {
     write(
         claims -> claims.claim(claim.id, request.name(), will),
         answer -> {
-          if (answer.reason() != null) {
+          if (answer.reason() != null || claim.withdrawn) {
             end(claim, false);
+            if ((answer.inDoubt() || answer.reason() == null)
+                && answer.value() instanceof Stamp stamp) {
+              ofName.forEach(earlier -> earlier.outlast(stamp));
+              restore(ofName);
+            }
           } else {
             // Answers come in order, so those with stamps are the earlier ones.
             List.copyOf(ofName).stream()
@@ -146,6 +151,14 @@ final class Wills implements Outlet {
           }
           done.accept(answer);
         });
+  }
+
+  /** Its client was not told that it is stored, so any earlier claim of its name stands. */
+  void withdraw(Session owner, String name) {
+    if (find(owner, name) instanceof Claim claim) {
+      claim.withdrawn = true;
+      end(claim, false);
+    }
   }
 
   /** A release holds whatever the disk says, or a will that its client has withdrawn would fire. */
@@ -182,7 +195,11 @@ final class Wills implements Outlet {
 
   /** The store has failed or recovered, and may now be another file, which lacks the claims. */
   void restore() {
-    held().stream()
+    restore(held());
+  }
+
+  private void restore(List<Claim> claims) {
+    claims.stream()
         .map(Claim::restoring)
         .forEach(restore -> desk.jobs.tell(group, replica -> restore.accept(replica.claims())));
   }

@@ -39,7 +39,6 @@ final class OpenDatabase implements AutoCloseable {
           "secure_delete = ON",
           "temp_store = MEMORY",
           "cache_size = -" + (RESERVE_BYTES >> 10),
-          "journal_size_limit = " + RESERVE_BYTES,
           "cell_size_check = ON");
 
   final DatabaseFiles files;
@@ -49,6 +48,7 @@ final class OpenDatabase implements AutoCloseable {
   private final Map<String, PreparedStatement> statements = new HashMap<>();
   private int foundMark;
   private int mark;
+  private int version;
   private boolean hasOwnLog;
   private boolean writing;
   private long usedPages;
@@ -87,20 +87,15 @@ final class OpenDatabase implements AutoCloseable {
     for (String setting : SETTINGS) {
       execute("PRAGMA " + setting);
     }
-    int version = (int) pragma("user_version");
+    version = (int) pragma("user_version");
     if (version > Schema.VERSION) {
       throw new StorageFailure(
           "the store " + disk + " was written by a newer Harrow; upgrade this node", null);
     }
     foundMark = (int) pragma("application_id");
     mark = foundMark;
-    tryNewLog();
-    if (version < Schema.VERSION) {
-      execute("BEGIN");
-      for (String statement : Schema.upgradeFrom(Math.max(0, version))) {
-        execute(statement);
-      }
-      execute("COMMIT");
+    if (tryNewLog() instanceof SQLException failure && version < Schema.OLDEST_READ_AS_IT_IS) {
+      throw failure;
     }
     usedPages = usedPages();
   }
@@ -119,11 +114,20 @@ final class OpenDatabase implements AutoCloseable {
     try {
       // All unmarked files are alike, so the first mark goes into the file itself.
       do {
-        execute("PRAGMA wal_checkpoint(" + (isShortOfRoom() ? "TRUNCATE)" : "RESTART)"));
+        // A log that begins empty only grows, so an earlier copy of it is known by its size.
+        execute("PRAGMA wal_checkpoint(TRUNCATE)");
         int next = files.nextMark(random.getAsLong());
         execute("PRAGMA application_id = " + next);
         mark = next;
       } while (mark >>> 16 == 0);
+      if (version < Schema.VERSION) {
+        execute("BEGIN");
+        for (String statement : Schema.upgradeFrom(Math.max(0, version))) {
+          execute(statement);
+        }
+        execute("COMMIT");
+        version = Schema.VERSION;
+      }
       hasOwnLog = true;
       return null;
     } catch (SQLException e) {

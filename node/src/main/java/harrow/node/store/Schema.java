@@ -9,6 +9,9 @@ final class Schema {
   /** SQLite's {@code user_version}. A file with a higher one is left alone. */
   static final int VERSION = 3;
 
+  /** From this version on, a file can be read although its disk has no room for the upgrade. */
+  static final int OLDEST_READ_AS_IT_IS = 2;
+
   /** A kind's positions fall into 4,096 blocks, so a million records leave some 250 in each. */
   static final int BLOCK_BITS = RecordKind.POSITION_BITS - 12;
 

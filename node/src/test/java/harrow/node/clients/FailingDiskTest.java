@@ -96,6 +96,19 @@ class FailingDiskTest {
   }
 
   @Test
+  void andSoDoesOneThatIsWithdrawnInDoubt() {
+    store.fault = Fault.SYNC_FAILS;
+    claim(witness, "another's");
+    assertThat(lastResult(witness)).isInstanceOf(Result.Unknown.class);
+
+    recover();
+    owner.leave();
+    witness.leave();
+    pair.runFor(SECOND);
+    assertThat(stored()).containsExactly("offline");
+  }
+
+  @Test
   void aReleaseThatTheDiskHasYetToTakeIsNotCalledRefused() {
     store.fault = Fault.FULL;
     ask(owner, new StoreRequest.Release(GROUP, "r", "truck", false));

@@ -77,7 +77,9 @@ class RestoreTest extends KeptCamp {
 
     Map<Path, byte[]> atThePowerCut = filesOfBo();
     int lastByte = atTheFailure.get(log).length - 1;
-    atThePowerCut.get(log)[lastByte] ^= 1;
+    if (lastByte < atThePowerCut.get(log).length) {
+      atThePowerCut.get(log)[lastByte] ^= 1;
+    }
     bo.kill();
     write(atThePowerCut);
     bo.start();
@@ -102,6 +104,21 @@ class RestoreTest extends KeptCamp {
     bo.put("new", "v");
     bo.reboot();
     assertThat(bo.values()).containsOnlyKeys("old", "new");
+  }
+
+  @Test
+  void soIsACopyOfTheSameLog() throws IOException {
+    for (int i = 0; i < 70; i++) {
+      bo.put("k" + i, "x".repeat(60_000));
+    }
+    Map<Path, byte[]> copy = filesOfBo();
+    bo.put("lost with the restore", "v");
+    write(copy);
+
+    assertThatThrownBy(() -> bo.put("refused", "v")).hasMessageContaining("removed or replaced");
+    bo.put("new", "v");
+    bo.reboot();
+    assertThat(bo.values()).hasSize(71);
   }
 
   @Test

@@ -81,9 +81,9 @@ public final class Claims {
     return stamp;
   }
 
-  /** Writes a claim again if its note is gone, as from a damaged or replaced file. */
+  /** Writes a claim again if its note is older, or gone as from a damaged or replaced file. */
   public void restore(long id, String name, Stamp stamp, @Nullable Will will) {
-    if (note(id) == null) {
+    if (!(note(id) instanceof Note held) || held.stamp.timeUs() < stamp.timeUs()) {
       records.shelf.putNote(NOTE_KIND, id, new Note(name, stamp, will, 0).encode());
       renew(id);
     }
