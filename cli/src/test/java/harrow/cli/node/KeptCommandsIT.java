@@ -53,7 +53,7 @@ class KeptCommandsIT {
     assertThat(sent.output())
         .contains("saved 3 messages")
         .contains("line 3: kept: only on this node's disk so far; owed to convoy; id hq.");
-    String id = sent.output().substring(sent.output().lastIndexOf(' ')).strip();
+    String id = sent.output().replaceAll("(?s).*; id (\\S+).*", "$1");
     assertThat(harrow(hq, "", "receipts", "ops", id))
         .isEqualTo(new Ended(1, "on the disks of hq; no receipt from convoy\n"));
     hq.kill();

@@ -12,6 +12,7 @@ import harrow.protocol.api.Status;
 import harrow.protocol.frame.RegisterFrame.Updates;
 import harrow.protocol.register.Registration;
 import harrow.protocol.session.Dials;
+import harrow.testing.OpenBug;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -102,6 +103,39 @@ class OutlastingTest {
     mesh.runFor(30 * SECOND);
 
     assertThat(absenceAt(first).missing()).isEmpty();
+  }
+
+  @Test
+  @OpenBug(id = "B492", failsWith = "after its later join")
+  void aDiskThatIsPutBackDoesNotRepeatItsLeave() {
+    Host dan = arrive("dan", "far");
+    dan.resign(GROUP);
+    Memory beforeItWasNoted = dan.disk();
+    mesh.runFor(6 * SECOND);
+    dan.join(GROUP);
+    settle();
+    hosts.remove(dan.restart(beforeItWasNoted));
+    mesh.runFor(30 * SECOND);
+
+    assertThat(absenceAt(first).missing()).as("after its later join").containsExactly("dan");
+  }
+
+  @Test
+  @OpenBug(id = "B493", failsWith = "a short list is complete")
+  void theDoubtOutlastsThoseWhoHadIt() {
+    loseUnregistered(20);
+    Host ben = mesh.start(mesh.enrol("ben", GROUP), "far", List.of(first.address()));
+    hosts.add(ben.join(GROUP));
+    mesh.awaitView(30 * SECOND, hosts);
+    hosts.removeFirst().freeze(true);
+    arrive("cho", "far");
+    Host eve = arrive("eve", "far");
+    hosts.removeFirst().leave(GROUP);
+    settle();
+
+    assertThat(absenceAt(eve).complete() && absenceAt(eve).missing().size() < 20)
+        .as("a short list is complete")
+        .isFalse();
   }
 
   @Test
