@@ -365,6 +365,11 @@ public final class Engine implements Protocol {
   }
 
   @Override
+  public boolean belongs(String group) {
+    return registrar.belongs(group);
+  }
+
+  @Override
   public boolean wasInEarlierRun(String group) {
     return registrar.wasInEarlierRun(group);
   }

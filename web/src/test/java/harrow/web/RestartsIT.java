@@ -22,6 +22,46 @@ class RestartsIT {
           + " --peer 127.0.0.1:%d";
 
   @Test
+  void aRestartedServerShowsEachKeptLineOnceAndUndoesNoLeave(@TempDir Path directory)
+      throws Exception {
+    int anaPort = Ports.claim();
+    int benPort = Ports.claim();
+    String webCommand = "harrow web --socket ana.sock --listen 127.0.0.1:" + Ports.claim();
+    String pub = "harrow pub ops-north --socket ben.sock --keep 1h ";
+    try (Programs programs = new Programs(directory);
+        Phone phone = new Phone()) {
+      programs.run("harrow ca init ca");
+      programs.run("harrow ca issue ca --groups 'ops*,medics' --out keys ana ben");
+      Job web = programs.start(webCommand);
+      programs.start(NODE.formatted("ana", anaPort, benPort));
+      programs.start(NODE.formatted("ben", benPort, anaPort) + " --group ops-north");
+      phone.open(web.shows("http://\\S+/")).headline("All 2 devices in touch");
+      phone.press("medics");
+      phone.press("Join");
+      phone.headline("Alone");
+      phone.press("+");
+      phone.element("wanted").sendKeys("ops-north");
+      phone.press("Join");
+      phone.headline("All 2 devices in touch");
+      programs.run(pub + "before");
+      phone.row("before");
+
+      web.kill();
+      phone.headline("No connection");
+      programs.run(pub + "meanwhile");
+      programs.start("harrow leave medics --socket ana.sock --wait 1").process().waitFor();
+      phone.say("mine");
+      programs.start(webCommand);
+      phone.row("meanwhile");
+      phone.row("mine", "Saved on", "ana and ben");
+      assertThat(phone.texts(".text")).containsExactlyInAnyOrder("before", "meanwhile", "mine");
+      phone.press("medics");
+      phone.headline("You are not in medics");
+      Await.until("the way to join", () -> phone.element("join").isDisplayed(), shown -> shown);
+    }
+  }
+
+  @Test
   void eachTypedLineArrivesOnceAndInOrder(@TempDir Path directory) throws Exception {
     int anaPort = Ports.claim();
     int benPort = Ports.claim();

@@ -93,6 +93,16 @@ class GapsTest {
   }
 
   @Test
+  void aDeviceIsSaidToBelongUntilItResigns() {
+    Client bo = both();
+    bo.leave();
+    bo.ask(new Request.AskBelongs(GROUP, "r")).await(Notice.Belongs.class);
+    bo.ask(new Request.Resign(GROUP, null)).ask(new Request.AskBelongs(GROUP, "s"));
+
+    assertThat(bo.await(Notice.Rejected.class).reason()).contains("does not belong");
+  }
+
+  @Test
   void aVisitorCanComeToBelong() {
     ana.awaitMembers(1);
     Client bo = pair.new Client(pair.bo).ask(new Request.Join(GROUP, Optional.empty(), true));
