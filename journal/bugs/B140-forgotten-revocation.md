@@ -10,7 +10,7 @@ The cost: one more file, and a start that joins up to two seconds later if a giv
 
 At first only a node that remembered no peer waited, so one that was merely switched off during the revocation still sent to the device. So did one whose knowing peer, 600 ms away, answered from a second address: the handshake outlasted the wait.
 Now every start waits, and for up to 4.9 s if the peer has sent a cookie or answered from elsewhere. The cost: restarts wait too, a joiner that waits so long may first make a view of one, and whoever sees the dial can forge such an answer and cause that wait.
-Peers that are only remembered are not waited for, since one of a dozen is nearly always off. Nor is a peer waited for beyond these times when its packets are lost.
+Peers that are only remembered were not waited for, until [B500](B500-restarted-node-trusts-first.md). No peer is waited for beyond these times when its packets are lost.
 
 **What no design can do.** Take a node whose disk is as it was on the day of its enrolment, and a device that is its only contact. In one world the authority has revoked that device, and in another it has not.
 The authority is offline, no clock is trusted, and the device acts the same in both. So the node's disk and every packet that it gets are the same in both, and it must do the same in both.

@@ -172,6 +172,7 @@ final class Dispatcher implements Links.Listener {
   @Override
   public void onDelay(Address dialled) {
     briefing.onDelay(dialled);
+    services.forEach(service -> service.onDelay(dialled));
   }
 
   @Override

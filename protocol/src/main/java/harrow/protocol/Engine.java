@@ -25,8 +25,10 @@ import harrow.protocol.link.Probes;
 import harrow.protocol.membership.Group;
 import harrow.protocol.membership.Observer;
 import harrow.protocol.metered.SiteWatch;
+import harrow.protocol.overlay.Sweep;
 import harrow.protocol.register.CredentialExchange;
 import harrow.protocol.register.Registrar;
+import harrow.protocol.revocation.Vetter;
 import harrow.protocol.station.Contact;
 import harrow.protocol.station.Station;
 import harrow.protocol.store.BulkLinks;
@@ -110,6 +112,7 @@ public final class Engine implements Protocol {
   private final BulkLinks bulk;
   private final Registrar registrar;
   private final Widening widening;
+  private final Vetter vetter;
   private final PollCycle polls;
   private final boolean knowsPeers;
 
@@ -155,6 +158,17 @@ public final class Engine implements Protocol {
             groups::noteClaim);
 
     // The services, in the order in which they are called.
+    vetter =
+        dispatcher.add(
+            new Vetter(
+                station,
+                links,
+                dispatcher.revocations,
+                directory::given,
+                persistence::remembered,
+                device -> groups.all().stream().anyMatch(group -> group.lists(device)),
+                () -> Sweep.isThin(links),
+                directory::knock));
     widening = dispatcher.add(new Widening(station, links));
     dispatcher.add(new Discovery(station, links, directory));
     dispatcher.add(new SiteWatch(station, links));
@@ -209,7 +223,8 @@ public final class Engine implements Protocol {
     moveTo(nowUs);
     boolean signed = settings.signedGroups.stream().anyMatch(glob -> Names.matches(glob, name));
     boolean hasPeers = knowsPeers || !links.all().isEmpty();
-    groups.join(name, () -> new Group(station, links, registrar, name, signed, hasPeers, observer));
+    groups.join(
+        name, () -> new Group(station, links, vetter, registrar, name, signed, hasPeers, observer));
   }
 
   @Override

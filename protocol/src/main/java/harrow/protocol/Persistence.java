@@ -54,9 +54,13 @@ final class Persistence {
   /** The seeds, and behind them the peers that are remembered. */
   List<Address> peersBut(Address own) {
     Set<Address> peers = new LinkedHashSet<>(seeds);
-    peers.addAll(memory.peers().subList(0, Math.min(PEERS_REMEMBERED, memory.peers().size())));
+    peers.addAll(remembered());
     peers.remove(own);
     return List.copyOf(peers);
+  }
+
+  List<Address> remembered() {
+    return memory.peers().subList(0, Math.min(PEERS_REMEMBERED, memory.peers().size()));
   }
 
   /** Who was last met at an address that is only remembered, and is no seed. */

@@ -295,6 +295,11 @@ final class Backbone {
     return root;
   }
 
+  /** The root's number whenever this node is the root. */
+  long ownNumber() {
+    return me;
+  }
+
   boolean isRoot() {
     return root == me;
   }

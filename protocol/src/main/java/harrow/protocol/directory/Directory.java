@@ -286,6 +286,11 @@ public final class Directory {
     knocker.onKnock(from, datagram);
   }
 
+  /** Asks the nodes of the local networks that may know more than this one to dial it (R7). */
+  public void knock() {
+    knocker.knock();
+  }
+
   /** Takes those addresses as a given peer's, and returns whether a node answers at any. */
   public boolean seek(List<Address> peer) {
     return neighbours.seek(peer);

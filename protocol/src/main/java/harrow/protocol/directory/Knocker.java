@@ -9,6 +9,7 @@ import harrow.protocol.api.LocalNetwork;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
 import harrow.protocol.session.TokenBucket;
+import harrow.protocol.station.Promised;
 import harrow.protocol.station.Station;
 import harrow.protocol.wire.Writer;
 import java.nio.ByteBuffer;
@@ -31,10 +32,19 @@ public final class Knocker {
   /** A heal has time for two. */
   private static final long GAP_US = 3 * SECOND;
 
+  /** It adds about 2% to what an idle pair sends. */
+  private static final long ONLY_PEER_GAP_US = 30 * SECOND;
+
+  /** Every node knocks this often, which on the largest network is a dozen knocks a second. */
+  private static final long LONGEST_GAP_US = 300 * SECOND;
+
+  private static final long REDIAL_US = Promised.FADE_US / 2;
+
   private final Station station;
   private final Links links;
   private final Neighbours neighbours;
   private final Backbone backbone;
+  private final long startedUs;
 
   /** It may have no address left for them, if this machine has been given theirs. */
   private final boolean knewPeers;
@@ -43,6 +53,7 @@ public final class Knocker {
   private final TokenBucket dials = new TokenBucket(2, 1);
 
   private long lookedUs = LONG_AGO;
+  private long knockedUs;
 
   Knocker(
       Station station, Links links, Neighbours neighbours, Backbone backbone, boolean knewPeers) {
@@ -51,29 +62,53 @@ public final class Knocker {
     this.links = links;
     this.neighbours = neighbours;
     this.backbone = backbone;
+    startedUs = knockedUs = station.nowUs();
   }
 
   public static boolean isKnock(byte[] datagram, int length) {
     return length == BYTES && datagram[0] == TYPE;
   }
 
-  /** A backbone's root is polled at each of its pulses, so this needs no alarm. */
+  /** A node is polled at each pulse of its backbone, so this needs no alarm. */
   void poll() {
-    if (!backbone.isRoot() || station.nowUs() - lookedUs < GAP_US) {
-      return;
+    if (!station.isRelay && station.nowUs() - knockedUs >= quietUs()) {
+      knock();
+    } else if (backbone.isRoot() && station.nowUs() - lookedUs >= GAP_US) {
+      lookedUs = station.nowUs();
+      if (missesAnybody()) {
+        knock();
+      }
     }
-    lookedUs = station.nowUs();
-    if ((neighbours.where(Neighbours.Entry::isGiven).findAny().isEmpty() && !station.isRelay)
+  }
+
+  /**
+   * How long a node goes without a knock though it misses nobody. All whom it has met may be
+   * revoked, and hide the rest.
+   */
+  private long quietUs() {
+    return links.all().size() > 1
+        ? LONGEST_GAP_US
+        : Math.clamp((station.nowUs() - startedUs) / 4, GAP_US, ONLY_PEER_GAP_US);
+  }
+
+  private boolean missesAnybody() {
+    return (neighbours.where(Neighbours.Entry::isGiven).findAny().isEmpty() && !station.isRelay)
         || neighbours.sought().stream().anyMatch(Neighbours.Entry::isLasting)
         || (knewPeers && links.all().isEmpty())
-        || links.all().stream().anyMatch(Knocker::isMissed)) {
-      for (LocalNetwork network : station.effects.localNetworks()) {
-        ByteBuffer knock = ByteBuffer.allocate(BYTES).put(TYPE).putLong(backbone.root());
-        knock.putLong(tag(backbone.root(), network.address()));
-        station.counters.count(Counter.PACKETS_SENT);
-        station.counters.add(Counter.BYTES_SENT, BYTES);
-        station.effects.transmit(network.broadcast(), knock.array(), BYTES);
-      }
+        || links.all().stream().anyMatch(Knocker::isMissed);
+  }
+
+  void knock() {
+    knockedUs = station.nowUs();
+    // An only peer could pass off the others' root as its own, and then none of them would dial.
+    boolean trustsRoot = links.all().stream().filter(link -> !link.isSilent()).limit(2).count() > 1;
+    long root = trustsRoot ? backbone.root() : backbone.ownNumber();
+    for (LocalNetwork network : station.effects.localNetworks()) {
+      ByteBuffer knock = ByteBuffer.allocate(BYTES).put(TYPE).putLong(root);
+      knock.putLong(tag(root, network.address()));
+      station.counters.count(Counter.PACKETS_SENT);
+      station.counters.add(Counter.BYTES_SENT, BYTES);
+      station.effects.transmit(network.broadcast(), knock.array(), BYTES);
     }
   }
 
@@ -88,10 +123,29 @@ public final class Knocker {
     if (station.isOnLocalNetwork(from)
         && root != backbone.root()
         && knock.getLong() == tag(root, from)
-        && dials.take(station.nowUs())) {
-      neighbours.add(Neighbours.Source.KNOCKED, from);
+        && mayDial(from)) {
       links.probe(from);
     }
+  }
+
+  /** One that has missed our dial waits only a second for the next (R7), whoever else knocks. */
+  private boolean mayDial(Address from) {
+    Neighbours.Entry earlier =
+        neighbours
+            .where(each -> each.source == Neighbours.Source.KNOCKED && each.address.equals(from))
+            .findAny()
+            .orElse(null);
+    if (earlier != null
+        && !neighbours.answers(from)
+        && station.nowUs() - earlier.addedUs >= REDIAL_US) {
+      earlier.addedUs = station.nowUs();
+      return true;
+    }
+    boolean allowed = dials.take(station.nowUs());
+    if (allowed && earlier == null) {
+      neighbours.add(Neighbours.Source.KNOCKED, from);
+    }
+    return allowed;
   }
 
   /** It covers the sender's address, so a stranger cannot be dialled by repeating a knock. */

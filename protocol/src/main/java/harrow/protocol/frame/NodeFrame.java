@@ -53,7 +53,8 @@ public sealed interface NodeFrame extends Frame {
             12, WatchSites.class, in -> new WatchSites(in.list(WatchSites.MOST, Contact::read))),
         new Kind(
             13, InReach.class, in -> new InReach(in.text(), in.list(InReach.MOST, Reader::text))),
-        new Kind(14, Nearness.class, in -> new Nearness(in.oneOf(Nearness.Vote.values()))));
+        new Kind(14, Nearness.class, in -> new Nearness(in.oneOf(Nearness.Vote.values()))),
+        new Kind(15, AskDigest.class, _ -> new AskDigest()));
   }
 
   /** Sends it in place of any of its kind that has not left, so a flood is not passed on (V15). */
@@ -80,6 +81,12 @@ public sealed interface NodeFrame extends Frame {
     public void write(Writer out) {
       out.address(seenAt).blob(revocations);
     }
+  }
+
+  /** Begin your stream, if you have not, so that I get your {@link Preamble} (R7). */
+  record AskDigest() implements NodeFrame {
+    @Override
+    public void write(Writer out) {}
   }
 
   /** Your digest of revocations is not mine. I have that many, and this is a sketch of them. */

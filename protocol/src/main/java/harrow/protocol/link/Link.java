@@ -88,6 +88,11 @@ public final class Link implements Channel {
     queue.send(links.actingFor, bytes, urgency);
   }
 
+  /** Sends the preamble, unless a frame has already taken it along. */
+  public void beginStream() {
+    queue.begin();
+  }
+
   /** V15: passes on a hint that came that way. If this one is far, it waits for its turn. */
   public void passOn(List<Integer> way, String subject, byte[] hint) {
     if (isFar()) {
@@ -257,6 +262,16 @@ public final class Link implements Channel {
   /** L20: whether this node or the peer should be spared all that can wait. */
   public boolean hasStarvedEnd() {
     return Starvation.isShownBy(Math.max(agenda.pressure(), path.peerPressure()));
+  }
+
+  /** Since when it has answered without a break. */
+  public long inTouchSinceUs() {
+    return reachability.inTouchSinceUs();
+  }
+
+  /** When it last answered after a verdict, or after seconds of probes that were in vain. */
+  public long returnedUs() {
+    return reachability.returnedUs();
   }
 
   /** About when the peer sent its latest answer. */

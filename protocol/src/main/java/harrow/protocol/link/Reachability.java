@@ -35,6 +35,8 @@ final class Reachability {
   private long probedUs = LONG_AGO;
   private long firstUnansweredUs = LONG_AGO;
   private long unheardUs = LONG_AGO;
+  private long inTouchSinceUs = LONG_AGO;
+  private long returnedUs = LONG_AGO;
 
   /** When the outage began for which this run of the peer was last given up. */
   private long downSinceUs = LONG_AGO;
@@ -54,6 +56,12 @@ final class Reachability {
 
   /** The peer has answered what was sent at that time. {@link #settle} must follow. */
   void onAnswer(long nowUs, long sentUs) {
+    boolean returns =
+        isDown()
+            || (probedUs > confirmedUs
+                && nowUs - Math.max(firstUnansweredUs, answeredUs) >= LIVELY_US);
+    returnedUs = returns ? nowUs : returnedUs;
+    inTouchSinceUs = hasAnsweredLately(nowUs) ? inTouchSinceUs : nowUs;
     confirmedUs = Math.max(confirmedUs, sentUs);
     answeredUs = nowUs;
   }
@@ -114,6 +122,14 @@ final class Reachability {
 
   long answeredUs() {
     return answeredUs;
+  }
+
+  long inTouchSinceUs() {
+    return inTouchSinceUs;
+  }
+
+  long returnedUs() {
+    return returnedUs;
   }
 
   long probedUs() {

@@ -106,7 +106,7 @@ final class SendQueue {
     return null;
   }
 
-  private void begin() {
+  void begin() {
     Stream stream = link.stream();
     if (stream.controlOut.isUnused()) {
       stream.add(links.listener.preamble(link), Urgency.ROUTINE);

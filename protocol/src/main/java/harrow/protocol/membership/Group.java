@@ -21,6 +21,7 @@ import harrow.protocol.frame.TreeFrame.Absent;
 import harrow.protocol.link.Channel;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
+import harrow.protocol.link.Vetting;
 import harrow.protocol.ordering.Outbox;
 import harrow.protocol.ordering.View;
 import harrow.protocol.register.Belongings;
@@ -74,6 +75,7 @@ public final class Group {
   public Group(
       Station station,
       Links links,
+      Vetting vetting,
       Registrar registrar,
       String name,
       boolean wantsSignatures,
@@ -91,7 +93,7 @@ public final class Group {
             registrar.lastMembership(name),
             this::missingFrom);
     outbox = new Outbox(station, name);
-    seat = new Seat(station, links, registrar, name, views, wantsSignatures, knowsPeers);
+    seat = new Seat(station, links, vetting, registrar, name, views, wantsSignatures, knowsPeers);
   }
 
   /** What a node that is not a member says to one that takes it for one. */

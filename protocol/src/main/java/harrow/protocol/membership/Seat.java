@@ -15,10 +15,12 @@ import harrow.protocol.frame.TreeFrame.Report;
 import harrow.protocol.link.Channel;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
+import harrow.protocol.link.Vetting;
 import harrow.protocol.ordering.View;
 import harrow.protocol.overlay.Candidacy;
 import harrow.protocol.overlay.Offers;
 import harrow.protocol.overlay.Overlay;
+import harrow.protocol.overlay.Quarantine;
 import harrow.protocol.overlay.Tree;
 import harrow.protocol.register.RegisterExchange;
 import harrow.protocol.register.Registrar;
@@ -31,6 +33,7 @@ import harrow.protocol.roster.Shape;
 import harrow.protocol.roster.UplinkClass;
 import harrow.protocol.station.Contact;
 import harrow.protocol.station.Station;
+import harrow.protocol.wire.MalformedException;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -62,6 +65,7 @@ final class Seat implements Surroundings {
   private final Unlisted unlisted;
   private final Twins twins;
   private final Probation probation;
+  private final Quarantine quarantine;
   private final Losses losses;
   private final Attendance attendance;
   private final Latecomers latecomers;
@@ -78,6 +82,7 @@ final class Seat implements Surroundings {
   Seat(
       Station station,
       Links links,
+      Vetting vetting,
       Registrar registrar,
       String group,
       Views views,
@@ -90,7 +95,9 @@ final class Seat implements Surroundings {
     incarnation = new Incarnation(station.runKey.id(), station.nextJoin());
     tree = new Tree(station, group, Rank.of(group, station.contact()));
     probation = new Probation(station, views);
-    Offers offers = new Offers(station, links, tree, probation::keepsWaiting, views::hasLeaverOn);
+    quarantine = new Quarantine(station.agenda, vetting, this::misses);
+    Offers offers =
+        new Offers(station, links, tree, quarantine, probation::keepsWaiting, views::hasLeaverOn);
     overlay = new Overlay(station, links, group, tree, offers);
     candidacy = new Candidacy(station, tree);
     candidacy.rankAsJoiner(overlay.uplinkClass());
@@ -112,6 +119,10 @@ final class Seat implements Surroundings {
     cap = new MemberCap(station, group, overlay, views, probation);
     latecomers = new Latecomers(group, overlay, views, rekey);
     receiver = new TreeReceiver(group, overlay, views, rekey, traffic, twins, losses, latecomers);
+  }
+
+  private boolean misses(String device) {
+    return overlay.scout.seeks(device);
   }
 
   /** A node may learn its address, its site or its uplink after it has joined. */
@@ -138,6 +149,21 @@ final class Seat implements Surroundings {
   }
 
   void receive(Link from, Frame.ForGroup frame) {
+    if (!quarantine.holdsBack(from, frame, rekey.isUnderWay())) {
+      take(from, frame);
+    }
+  }
+
+  /** The dispatcher is no longer there to catch what is wrong with it. */
+  private void takeLate(Link from, Frame.ForGroup frame) {
+    try {
+      take(from, frame);
+    } catch (MalformedException _) {
+      station.counters.count(Counter.FRAMES_REJECTED);
+    }
+  }
+
+  private void take(Link from, Frame.ForGroup frame) {
     if (twins.bars(from) && !(frame instanceof LeaveFrame)) {
       losses.part(from);
       Group.turnAway(from, frame);
@@ -195,6 +221,7 @@ final class Seat implements Surroundings {
   }
 
   void onReset(Link link) {
+    quarantine.onReset(link);
     unlisted.onReset(link);
     register.onReset(link);
     probation.onReset(link, tree.isParent(link));
@@ -326,6 +353,7 @@ final class Seat implements Surroundings {
 
   /** The first half of a poll: mends the tree and changes the view. */
   void steer() {
+    quarantine.poll(this::takeLate);
     View view = views.current();
     if (view == null) {
       candidacy.rankAsJoiner(overlay.uplinkClass());

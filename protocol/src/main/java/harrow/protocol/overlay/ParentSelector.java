@@ -235,7 +235,10 @@ public final class ParentSelector {
     search.poll(candidates(taken), tree.roundTripUs(), this::askIfPresent);
     List<Offer> all = new ArrayList<>(offers.usable());
     for (Sweep.Target target : search.targets()) {
-      if (target.hasAnswered() && target.link.mayJoin(tree.group()) && !offers.has(target.link)) {
+      if (target.hasAnswered()
+          && target.link.mayJoin(tree.group())
+          && !offers.has(target.link)
+          && offers.admits(target.link)) {
         all.add(Offer.ofRank(target.link, target.member.rank(), target.sinceUs));
       }
     }

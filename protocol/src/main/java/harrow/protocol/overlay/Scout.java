@@ -199,7 +199,7 @@ public final class Scout {
         && link.run() == member.origin().run()
         && (ours || tree.isRoot())) {
       // Whatever its root is, it is better than ours, so a greeting would only cost a round trip.
-      offers.add(Offer.ofRank(link, member.rank(), station.nowUs()));
+      offers.addByRank(link, member.rank());
     } else if (ours && station.nowUs() - greetedUs >= ROUND_US) {
       greetedUs = station.nowUs();
       offers.greet(link);

@@ -20,7 +20,7 @@ public final class Briefing {
   private static final long ANSWER_US = Agenda.SECOND + Promised.LONGEST_RTT_US;
 
   /** For a handshake, a digest and one repair. */
-  private static final long DIGEST_US = 3 * Promised.LONGEST_RTT_US;
+  static final long DIGEST_US = 3 * Promised.LONGEST_RTT_US;
 
   /** For a cookie, a repeat, a second address and its cookie (S9, S16), and then the digest. */
   private static final long DELAYED_US = Agenda.SECOND + 3 * Promised.LONGEST_RTT_US + DIGEST_US;

@@ -1,5 +1,6 @@
 package harrow.protocol.service;
 
+import harrow.protocol.api.Address;
 import harrow.protocol.frame.Frame;
 import harrow.protocol.link.Link;
 
@@ -28,6 +29,9 @@ public interface Service {
 
   /** The peer has proved another address than the one for which its stream was begun. */
   default void onMoved(Link link) {}
+
+  /** Something answers for that address, but the handshake needs further round trips. */
+  default void onDelay(Address dialled) {}
 
   /** The node has learned of a revocation, and has hung up on the revoked (R2). */
   default void onRevocation() {}

@@ -163,7 +163,14 @@ class StatusTest {
     probed(asker, hub.address());
     probed(mover, hub.address());
     field.run(15 * SECOND);
-    assertThat(probed(asker, old))
+    // As netcheck does. It is the old one, unless the two have met since.
+    Address known =
+        asker.status().peers().stream()
+            .filter(peer -> peer.name().equals(mover.name))
+            .findAny()
+            .orElseThrow()
+            .address();
+    assertThat(probed(asker, known))
         .filteredOn(peer -> peer.name().equals(mover.name))
         .map(Status.Peer::reach)
         .containsExactly(Status.Reach.UP);

@@ -10,6 +10,7 @@ import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.LeaveFrame.Gone;
 import harrow.protocol.frame.LeaveFrame.Released;
 import harrow.protocol.frame.LoadFrame;
+import harrow.protocol.frame.NodeFrame.AskDigest;
 import harrow.protocol.frame.NodeFrame.Beacon;
 import harrow.protocol.frame.NodeFrame.Claim;
 import harrow.protocol.frame.NodeFrame.Compare;
@@ -113,6 +114,7 @@ final class Forgeries {
             new Claim(GROUP, itself, true),
             new Referral(GROUP, siege.root().name(), List.of(itself)),
             new Introduction(List.of(itself, siege.root().contact())),
+            new AskDigest(),
             new SharedKey(new byte[64]),
             new Sentry(itself),
             new WatchSites(List.of(itself)),

@@ -14,6 +14,7 @@ import harrow.protocol.frame.RollCallFrame.Call;
 import harrow.protocol.frame.RollCallFrame.Holding;
 import harrow.protocol.frame.RollCallFrame.Party;
 import harrow.protocol.frame.TreeFrame.Attach;
+import harrow.protocol.frame.TreeFrame.Lead;
 import harrow.protocol.frame.Voucher;
 import harrow.protocol.roster.Delta;
 import harrow.protocol.roster.Incarnation;
@@ -57,6 +58,12 @@ final class Stowaway {
     });
     hand.say(parent, new Attach(GROUP));
     mesh.runFor(30 * MS);
+    if (host.identity().credential().grants(GROUP)) {
+      mesh.await(
+          3 * SECOND,
+          "its parent has vetted it (R7)",
+          () -> received.stream().anyMatch(Lead.class::isInstance));
+    }
   }
 
   static Answer answer(long attempt, byte[] blinded, Member... listed) {

@@ -1,0 +1,349 @@
+package harrow.protocol.revocation;
+
+import static harrow.protocol.station.Agenda.LONG_AGO;
+
+import harrow.protocol.api.Address;
+import harrow.protocol.frame.Frame;
+import harrow.protocol.frame.NodeFrame.AskDigest;
+import harrow.protocol.frame.NodeFrame.Preamble;
+import harrow.protocol.link.Link;
+import harrow.protocol.link.Links;
+import harrow.protocol.link.Vetting;
+import harrow.protocol.service.Service;
+import harrow.protocol.station.Promised;
+import harrow.protocol.station.Station;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Asks the peers that a node has lost touch with for their revocations, before it takes a device
+ * into a group (R7). A device that turns up may be only the first of many to come into range, and
+ * the others may know that it is revoked.
+ */
+public final class Vetter implements Service, Vetting {
+  /** A question counts if it left this long after the device turned up, which outlasts a fade. */
+  private static final long LAG_US = 2 * Promised.FADE_US;
+
+  private static final long REPEAT_US = Promised.FADE_US;
+
+  /** A revocation has this long to take effect, so an answer is good for as long. */
+  private static final long FRESH_US = Promised.SPLIT_US;
+
+  /** For a handshake and a digest on a local network. */
+  private static final long LOCAL_US = Promised.FADE_US / 2;
+
+  /** All of a site's nodes may be asking at once, and these dials share its uplink. */
+  private static final int MOST_FAR_REMEMBERED = 3;
+
+  /** One question to all who must be asked, and when their first answers are overdue. */
+  private record Round(long askedUs, long dueUs) {}
+
+  private final Station station;
+  private final Links links;
+  private final RevocationExchange exchange;
+  private final Supplier<List<Address>> given;
+  private final Supplier<List<Address>> remembered;
+  private final Predicate<String> sharesView;
+  private final BooleanSupplier isUplinkThin;
+  private final Runnable knock;
+
+  /** When each stream began with a digest. It brings any news for as long as it lasts (R1). */
+  private final Map<Link, Long> subscribedUs = new HashMap<>();
+
+  private final Map<Link, Long> askedUs = new HashMap<>();
+
+  /** The addresses that have answered a dial, but not yet with a whole handshake, and when. */
+  private final Map<Address, Long> delayedUs = new HashMap<>();
+
+  /** A merge deals with a device several times, and on a slow path those are seconds apart. */
+  private final Map<Link, Long> clearedUs = new HashMap<>();
+
+  private Round latest = new Round(LONG_AGO, LONG_AGO);
+  private Round previous = latest;
+
+  /** The node has what every peer knew that could be reached at that time. */
+  private long informedUs = LONG_AGO;
+
+  private long polledUs;
+  private long wokeUs = LONG_AGO;
+
+  /**
+   * @param sharesView whether an open view lists that device, whose news then comes by the tree
+   * @param knock asks the nodes of the local networks to dial this one (D9)
+   */
+  public Vetter(
+      Station station,
+      Links links,
+      RevocationExchange exchange,
+      Supplier<List<Address>> given,
+      Supplier<List<Address>> remembered,
+      Predicate<String> sharesView,
+      BooleanSupplier isUplinkThin,
+      Runnable knock) {
+    this.isUplinkThin = isUplinkThin;
+    this.sharesView = sharesView;
+    this.station = station;
+    this.links = links;
+    this.exchange = exchange;
+    this.given = given;
+    this.remembered = remembered;
+    this.knock = knock;
+    polledUs = station.nowUs();
+  }
+
+  @Override
+  public void poll() {
+    noticeWaking();
+    clearedUs.values().removeIf(atUs -> station.nowUs() - atUs >= Promised.HEAL_US);
+    askedUs.values().removeIf(this::isStale);
+    delayedUs.values().removeIf(this::isStale);
+  }
+
+  private boolean isStale(long atUs) {
+    return station.nowUs() - atUs >= FRESH_US;
+  }
+
+  private void noticeWaking() {
+    // The clock of a machine that sleeps stands still, and only its peers' clocks show that.
+    long nowUs = station.nowUs() + station.agenda.slipUs();
+    wokeUs = nowUs - polledUs > FRESH_US ? station.nowUs() : wokeUs;
+    polledUs = nowUs;
+  }
+
+  @Override
+  public void onFrame(Link from, Frame frame) {
+    if (frame instanceof Preamble) {
+      subscribedUs.putIfAbsent(from, station.nowUs());
+    } else if (frame instanceof AskDigest) {
+      from.beginStream();
+    }
+  }
+
+  @Override
+  public void onReset(Link link) {
+    subscribedUs.remove(link);
+    if (!link.isDown()) {
+      askedUs.remove(link);
+    }
+  }
+
+  @Override
+  public void onDelay(Address dialled) {
+    delayedUs.putIfAbsent(dialled, station.nowUs());
+  }
+
+  @Override
+  public boolean hasSlept() {
+    noticeWaking();
+    return informedUs < wokeUs + LAG_US
+        && station.nowUs() - wokeUs < Promised.HEAL_US
+        && subscribedUs.keySet().stream().noneMatch(this::hasWaited);
+  }
+
+  /** A neighbour that has not given this node up shows that it was another that slept. */
+  private boolean hasWaited(Link link) {
+    return link.isWatched()
+        && subscribedUs.getOrDefault(link, wokeUs) < wokeUs
+        && hasAnsweredSince(link, wokeUs);
+  }
+
+  /** After a pause old answers may have just been read, and after a sleep they seem recent. */
+  private static boolean hasAnsweredSince(Link link, long sinceUs) {
+    return link.hasAnswered(sinceUs) && link.answeredUs() + link.minRttUs() / 2 >= sinceUs;
+  }
+
+  @Override
+  public boolean clears(Link device, long sinceUs, boolean wasLost) {
+    boolean slept = hasSlept();
+    if (!slept && clearedUs.containsKey(device)) {
+      return true;
+    }
+    long awakeUs = slept ? wokeUs : LONG_AGO;
+    List<Address> unheard = unheardBut(device, awakeUs);
+    boolean lacksNews =
+        !unheard.isEmpty() && (slept || wasLost || mayHaveBeenAway(device, unheard));
+    if (!lacksNews && !isNewHere(device, awakeUs)) {
+      return true;
+    }
+    if (!slept && mayGoWithout(device)) {
+      return true;
+    }
+    if (!device.isLively()) {
+      // The others are not troubled for one that may be gone.
+      askForDigest(device);
+      return false;
+    }
+    if (!isAnswerComing(device, sinceUs)) {
+      for (Round round : List.of(previous, latest)) {
+        informedUs = station.agenda.due(round.dueUs) ? round.askedUs : informedUs;
+      }
+      long cameUs = Math.min(Math.max(arrivalOf(device, wasLost), awakeUs), sinceUs + FRESH_US);
+      if (informedUs >= cameUs + LAG_US && !isStale(informedUs)) {
+        clearedUs.put(device, station.nowUs());
+        return true;
+      }
+    }
+    if (station.agenda.due(latest.askedUs + REPEAT_US)) {
+      ask(unheard);
+    }
+    for (Address peer : unheard) {
+      if (links.at(peer) instanceof Link link && link.isLively()) {
+        askForDigest(link);
+      }
+    }
+    return false;
+  }
+
+  /**
+   * When whole sites meet, every member would ask and wait at each step of the merge, and the heal
+   * would miss its deadline. So a node that has company does without if a far peer that it was
+   * given has spoken, or if its uplink is too thin for the questions.
+   */
+  private boolean mayGoWithout(Link device) {
+    return device.isFar()
+        && (isUplinkThin.getAsBoolean()
+            || given.get().stream()
+                .map(links::at)
+                .anyMatch(link ->
+                    link != null && link != device && link.isFar() && isCurrent(link, LONG_AGO)))
+        && links.all().stream().map(Link::name).anyMatch(sharesView);
+  }
+
+  /** The peers that are worth asking. */
+  private List<Address> unheardBut(Link device, long awakeUs) {
+    Predicate<Address> isUnheard =
+        peer -> !station.isAt(peer) && links.at(peer) != device && !isHeard(peer, awakeUs);
+    Map<Boolean, List<Address>> byNearness =
+        remembered.get().stream()
+            .filter(isUnheard)
+            .collect(Collectors.partitioningBy(this::isNear));
+    return Stream.of(
+            given.get().stream().filter(isUnheard),
+            byNearness.getOrDefault(true, List.of()).stream(),
+            byNearness.getOrDefault(false, List.of()).stream().limit(MOST_FAR_REMEMBERED))
+        .flatMap(peers -> peers)
+        .distinct()
+        .toList();
+  }
+
+  private boolean isNear(Address peer) {
+    return station.isOnLocalNetwork(peer) || (links.at(peer) instanceof Link link && !link.isFar());
+  }
+
+  /** If nothing shows that its link was broken, it was only idle. */
+  private long arrivalOf(Link device, boolean wasLost) {
+    long begunUs =
+        Math.max(device.returnedUs(), subscribedUs.getOrDefault(device, station.nowUs()));
+    return wasLost ? device.inTouchSinceUs() : Math.min(device.inTouchSinceUs(), begunUs);
+  }
+
+  /** Whether there is nothing to learn by asking there. */
+  private boolean isHeard(Address peer, long awakeUs) {
+    return links.at(peer) instanceof Link link
+        && (link.isRevoked()
+            || isCurrent(link, awakeUs)
+            || (awakeUs == LONG_AGO && sharesView.test(link.name())));
+  }
+
+  private boolean isCurrent(Link link, long awakeUs) {
+    return link.isLively()
+        && hasAnsweredSince(link, awakeUs)
+        && (!link.isSilent() || link.hasAnswered(station.nowUs() - REPEAT_US - link.longRttUs()))
+        && subscribedUs.containsKey(link)
+        && !exchange.awaits(link);
+  }
+
+  /**
+   * Whether its local networks may hold nodes that it has never met, and that no peer speaks for.
+   */
+  private boolean isNewHere(Link device, long awakeUs) {
+    return !station.effects.localNetworks().isEmpty()
+        && links.all().stream()
+            .noneMatch(link ->
+                link != device
+                    && isCurrent(link, awakeUs)
+                    && (link.inTouchSinceUs() + LAG_US <= informedUs
+                        || isStale(link.inTouchSinceUs())));
+  }
+
+  /** A link that is merely idle is no sign of that. */
+  private boolean mayHaveBeenAway(Link device, List<Address> unheard) {
+    return hasJustReturned(device)
+        || unheard.stream()
+            .anyMatch(peer ->
+                !(links.at(peer) instanceof Link link)
+                    || link.isSilent()
+                    || hasJustReturned(link)
+                    || isAnswering(link));
+  }
+
+  private boolean hasJustReturned(Link link) {
+    return station.nowUs() - link.returnedUs() < Promised.HEAL_US;
+  }
+
+  /** Whether it has just come into touch, and its revocations have yet to follow. */
+  private boolean isAnswering(Link link) {
+    boolean isLong = exchange.awaits(link) && !link.isBystander();
+    return link.isLively()
+        && (exchange.awaits(link) || !subscribedUs.containsKey(link))
+        && station.nowUs() - link.inTouchSinceUs() < (isLong ? FRESH_US : Briefing.DIGEST_US);
+  }
+
+  /** However peers take turns, they keep the device waiting for half of a heal at most. */
+  private boolean isAnswerComing(Link device, long sinceUs) {
+    return !isStale(sinceUs)
+        && (delayedUs.keySet().stream().anyMatch(this::isStillDialled)
+            || links.all().stream()
+                .filter(link -> askedUs.containsKey(link) || exchange.awaits(link))
+                .anyMatch(link -> link != device && isAnswering(link)));
+  }
+
+  private boolean isStillDialled(Address peer) {
+    return (given.get().contains(peer) || remembered.get().contains(peer))
+        && !(links.at(peer) instanceof Link link && (link.isLively() || link.isRevoked()));
+  }
+
+  private void ask(List<Address> unheard) {
+    long nowUs = station.nowUs();
+    long knockUs = station.effects.localNetworks().isEmpty() ? 0 : LOCAL_US;
+    previous = latest;
+    latest =
+        new Round(
+            nowUs, nowUs + unheard.stream().mapToLong(this::patienceUs).reduce(knockUs, Math::max));
+    if (station.isBriefed()) {
+      // A joiner cannot look for its group meanwhile, so it must not give up on that.
+      station.briefedUs = nowUs;
+    }
+    knock.run();
+    List<Address> named = given.get();
+    for (Address peer : unheard) {
+      if (named.contains(peer)) {
+        links.guess(peer);
+      } else if (links.at(peer) instanceof Link link) {
+        link.probeAtLeisure();
+      } else if (station.isOnLocalNetwork(peer) || links.budget().hasSpare()) {
+        links.guess(peer);
+      }
+    }
+  }
+
+  private long patienceUs(Address peer) {
+    if (links.at(peer) instanceof Link link && link.isMeasured()) {
+      return Math.min(2 * link.longRttUs(), Promised.LONGEST_RTT_US);
+    }
+    return station.isOnLocalNetwork(peer) ? LOCAL_US : Promised.LONGEST_RTT_US;
+  }
+
+  private void askForDigest(Link link) {
+    if (!(link.isLively() && subscribedUs.containsKey(link))
+        && askedUs.putIfAbsent(link, station.nowUs()) == null) {
+      new AskDigest().sendTo(link);
+    }
+  }
+}

@@ -1,0 +1,131 @@
+package harrow.protocol.field;
+
+import static harrow.protocol.field.Field.GROUP;
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.protocol.api.Event;
+import harrow.protocol.api.Status;
+import harrow.protocol.station.Promised;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** R7: ben is revoked at ana while others are away. They then hear ben sooner than ana. */
+class AskBeforeTrustTest {
+  private static final long LAG_US = 900 * MS;
+
+  private final Field field = new Field(1);
+  private final Machine ana = field.add("ana", "camp");
+  private final Machine ben = field.add("ben", "camp");
+
+  @Test
+  void aNodeThatRestartsAsksThePeersThatItRemembers() {
+    Machine cho = field.add("cho", "hill");
+    form(List.of(cho));
+    cho.sleep();
+    revokeBen();
+
+    cho.wake();
+    cho.start().join(GROUP);
+    meetBenFirst(List.of(cho));
+  }
+
+  @Test
+  void aNewNodeAsksItsLocalNetwork() {
+    field.broadcasts = true;
+    form(List.of());
+    revokeBen();
+
+    meetBenFirst(List.of(field.add("cho", "camp").start().join(GROUP)));
+  }
+
+  /** Of these names, some outrank ben and some do not. */
+  @ParameterizedTest
+  @CsvSource({"cho, camp", "dan, camp", "eve, hill", "fay, hill", "cho dan, camp", "eve fay, hill"})
+  void nodesThatComeBackIntoRangeAskThoseThatTheyLost(String names, String site) {
+    List<Machine> away = Stream.of(names.split(" ")).map(name -> field.add(name, site)).toList();
+    form(away);
+    field.cut((one, other) -> away.contains(one) && !away.contains(other));
+    revokeBen();
+
+    meetBenFirst(away);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"cho", "dan", "eve", "fay"})
+  void soDoesOneWhoseLidWasClosed(String name) {
+    Machine sleeper = field.add(name, "camp");
+    form(List.of(sleeper));
+    sleeper.sleep();
+    revokeBen();
+
+    sleeper.wake();
+    meetBenFirst(List.of(sleeper));
+  }
+
+  @Test
+  void anOnlyPeerCannotHideTheRestOfTheLocalNetwork() {
+    field.broadcasts = true;
+    Machine dan = field.add("dan", "camp").start(ana).join(GROUP);
+    ana.start(dan).join(GROUP);
+    revokeBen();
+    ben.start().join(GROUP);
+    Machine cho = field.add("cho", "camp");
+    field.cut((one, other) -> one == cho && other != ben);
+    cho.start(ben).join(GROUP);
+    field.run(20 * SECOND);
+
+    field.heal();
+    field.awaitView(Promised.HEAL_US, List.of(ana, dan, cho));
+  }
+
+  @Test
+  void aNodeWhoseOtherPeersAreOffStillTakesAnHonestOneInTime() {
+    Machine cho = field.add("cho", "hill");
+    form(List.of(cho));
+    field.cut((_, _) -> true);
+    field.run(20 * SECOND);
+
+    field.cut((one, _) -> one == ana);
+    field.awaitView(Promised.HEAL_US, List.of(ben, cho));
+  }
+
+  private void form(List<Machine> others) {
+    ana.start().join(GROUP);
+    ben.start(ana).join(GROUP);
+    others.forEach(each -> each.start(ben).join(GROUP));
+    field.run(30 * SECOND);
+    field.awaitView(0, field.machines);
+  }
+
+  private void revokeBen() {
+    field.run(15 * SECOND);
+    ana.revoke(ben);
+    field.run(15 * SECOND);
+  }
+
+  private void meetBenFirst(List<Machine> back) {
+    back.forEach(Machine::forgetEvents);
+    field.cut((one, other) -> one == ana && back.contains(other));
+    field.await(Promised.HEAL_US, "ben hears them", () -> back.stream().anyMatch(this::answersBen));
+    field.run(LAG_US);
+    field.heal();
+
+    field.awaitView(Promised.HEAL_US, Stream.concat(Stream.of(ana), back.stream()).toList());
+    for (Machine each : back) {
+      assertThat(each.all(Event.View.class))
+          .flatMap(Event.View::members)
+          .noneMatch(member -> member.startsWith("ben"));
+    }
+  }
+
+  private boolean answersBen(Machine machine) {
+    return ben.status().peers().stream()
+        .anyMatch(peer -> peer.name().equals(machine.name) && peer.reach() == Status.Reach.UP);
+  }
+}
