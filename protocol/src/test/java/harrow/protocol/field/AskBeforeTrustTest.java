@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Status;
 import harrow.protocol.station.Promised;
+import harrow.testing.OpenBug;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -95,6 +96,34 @@ class AskBeforeTrustTest {
     field.awaitView(Promised.HEAL_US, List.of(ben, cho));
   }
 
+  /** Each node has a far given peer in its view, who has not heard either, so nobody asks ana. */
+  @Test
+  @OpenBug(id = "B140", failsWith = "views with ben")
+  void soDoTwoSidesThatEachSpanSites() {
+    Machine hal = field.add("hal", "port");
+    Machine gus = field.add("gus", "coast");
+    Machine eve = field.add("eve", "hill");
+    List<Machine> away = List.of(gus, eve);
+    field.cut((one, other) -> one == ana || (away.contains(one) && !away.contains(other)));
+    ana.start().join(GROUP);
+    ben.start(hal).join(GROUP);
+    hal.start(ben).join(GROUP);
+    gus.start(eve, ana, ben).join(GROUP);
+    eve.start(gus, ana, ben).join(GROUP);
+    revokeBen();
+
+    field.cut((one, _) -> one == ana);
+    field.await(Promised.HEAL_US, "ben hears them", () -> away.stream().anyMatch(this::answersBen));
+    field.run(LAG_US);
+    field.heal();
+    field.run(Promised.HEAL_US);
+
+    assertThat(eve.all(Event.View.class))
+        .flatMap(Event.View::members)
+        .as("views with ben")
+        .noneMatch(member -> member.startsWith("ben"));
+  }
+
   private void form(List<Machine> others) {
     ana.start().join(GROUP);
     ben.start(ana).join(GROUP);
@@ -120,6 +149,7 @@ class AskBeforeTrustTest {
     for (Machine each : back) {
       assertThat(each.all(Event.View.class))
           .flatMap(Event.View::members)
+          .as("views with ben")
           .noneMatch(member -> member.startsWith("ben"));
     }
   }

@@ -1,0 +1,49 @@
+package harrow.security.attack;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.crypto.CertificateAuthority;
+import harrow.crypto.Credential;
+import harrow.crypto.CredentialFiles;
+import harrow.crypto.Entropy;
+import harrow.testing.OpenBug;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The signer goes back to a ledger from before it replaced ben, and cannot leap past that. */
+class RestoredDeputyTest {
+  private static final List<String> OPS = List.of("ops");
+
+  private final Entropy entropy = Entropy.seeded(1);
+  private final CertificateAuthority authority = CertificateAuthority.create(entropy);
+
+  @Test
+  @OpenBug(id = "B521", failsWith = "the replacement is revoked")
+  void aDeputyRevokesWhatItHasForgotten(@TempDir Path home) throws IOException {
+    assertRevokesAfterRollback(authority.appoint(List.of("ben"), OPS, entropy), home);
+  }
+
+  @Test
+  @OpenBug(id = "B521", failsWith = "the replacement is revoked")
+  void soDoesAnAuthorityWhoseWholeDiskWasRolledBack(@TempDir Path home) throws IOException {
+    assertRevokesAfterRollback(authority, home);
+  }
+
+  private void assertRevokesAfterRollback(CertificateAuthority signer, Path home)
+      throws IOException {
+    Path disk = Files.createTempDirectory(home, "disk");
+    signer.issue("ben", OPS, entropy);
+    CredentialFiles.createCa(disk, signer, Optional.empty());
+    signer.revoke("ben");
+    Credential stolen = signer.issue("ben", OPS, entropy).credential();
+
+    assertThat(CredentialFiles.loadCa(disk).revoke("ben").covers(stolen))
+        .as("the replacement is revoked")
+        .isTrue();
+  }
+}
