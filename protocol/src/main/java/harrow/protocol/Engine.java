@@ -172,7 +172,7 @@ public final class Engine implements Protocol {
     widening = dispatcher.add(new Widening(station, links));
     dispatcher.add(new Discovery(station, links, directory));
     dispatcher.add(new SiteWatch(station, links));
-    bulk = dispatcher.add(new BulkLinks(station, links, groups::find));
+    bulk = dispatcher.add(new BulkLinks(station, links, groups::find, this::belongsTo));
     CredentialExchange credentials = dispatcher.add(new CredentialExchange(station));
     registrar =
         dispatcher.add(
@@ -367,6 +367,10 @@ public final class Engine implements Protocol {
   @Override
   public int pressure() {
     return station.agenda.forcedPressure();
+  }
+
+  private boolean belongsTo(String group) {
+    return registrar.belongs(group);
   }
 
   @Override

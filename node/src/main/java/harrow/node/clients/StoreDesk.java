@@ -254,6 +254,16 @@ final class StoreDesk implements Bulk.Listener {
   }
 
   @Override
+  public void onOutsiders(String group, boolean isMember, List<Bulk.Outsider> outsiders) {
+    followRevocations();
+    if (isMember) {
+      jobs.tell(group, replica -> replica.kept().onOutsiders(true, outsiders));
+    } else {
+      jobs.offer(group, 0, replica -> replica.kept().onOutsiders(false, outsiders));
+    }
+  }
+
+  @Override
   public void onPiece(String group, long neighbour, byte[] piece) {
     followRevocations();
     if (groups.get(group) instanceof GroupStore at) {

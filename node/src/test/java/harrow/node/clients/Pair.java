@@ -31,6 +31,10 @@ final class Pair {
   final Map<String, Identity> identities = new HashMap<>();
   private final Map<Address, Switchboard> nodes = new LinkedHashMap<>();
   final Set<Switchboard> cutOff = new HashSet<>();
+
+  /** Pairs that cannot reach each other. */
+  final Set<Set<Switchboard>> apart = new HashSet<>();
+
   long nowUs;
   boolean anaPaused;
 
@@ -151,7 +155,8 @@ final class Pair {
         byte[] copy = Arrays.copyOf(datagram, length);
         inFlight.add(() -> {
           Switchboard receiver = nodes.getOrDefault(to, bo);
-          if (!cutOff.contains(receiver) && !cutOff.contains(nodes.get(address(host)))) {
+          Set<Switchboard> ends = Set.copyOf(List.of(receiver, nodes.get(address(host))));
+          if (ends.stream().noneMatch(cutOff::contains) && !apart.contains(ends)) {
             receiver.protocol().receive(clockAt(receiver), address(host), copy, length);
           }
         });

@@ -9,13 +9,16 @@ import harrow.crypto.Entropy;
 import harrow.node.clients.Pair.Client;
 import harrow.node.store.InlineStore;
 import harrow.node.store.InlineStore.Fault;
+import harrow.protocol.api.Event;
 import harrow.protocol.api.Payload;
+import harrow.protocol.store.Draft;
 import harrow.protocol.store.PostReader;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -148,6 +151,53 @@ class StoreFleetTest {
     comeBack(clients.get(2), 3);
     pass(15);
     assertThat(followed(2)).containsExactly("gap", "lasting");
+  }
+
+  @Test
+  void aMessageCrossesANewcomerThatIsTheOnlyWayAndMayNotReadIt() {
+    List<Client> clients = join(1, 2);
+    net.apart.add(Set.of(nodes.get(1), nodes.get(2)));
+    clients.getFirst().awaitMembers(1);
+    String order = "x".repeat(60_000);
+    keep(clients.getFirst(), order, DAY_S);
+    join(0).getFirst().awaitMembers(3);
+    pass(20);
+    assertThat(followed(2)).containsExactly(order);
+    assertThat(followed(0)).isEmpty();
+  }
+
+  @Test
+  void andAFullDiskThatIsTheOnlyWay() {
+    net.apart.add(Set.of(nodes.get(1), nodes.get(2)));
+    List<Client> clients = join(0, 1, 2);
+    goAway(2, clients.get(1), 2);
+    disk(0).fault = Fault.FULL;
+    keep(clients.get(1), "order", DAY_S);
+    comeBack(clients.get(2), 3);
+    pass(20);
+    assertThat(followed(2)).containsExactly("order");
+  }
+
+  @Test
+  void aDeviceThatBelongsFetchesItsMessagesWithoutAClientAndIsInNoView() {
+    List<Client> clients = List.of(net.join(net.ana), net.join(net.bo));
+    Client author = clients.getFirst();
+    pass(6);
+    clients.getLast().leave();
+    Event.View alone = author.awaitMembers(1);
+    keep(author, "order", DAY_S);
+    disks
+        .get(net.ana)
+        .write(
+            store ->
+                store.of(GROUP).put(new Draft("k", new Payload(new byte[1], false), false, 60), 0),
+            _ -> {});
+    pass(12);
+    keep(author, "next", DAY_S);
+    pass(3);
+    assertThat(followed(nodes.indexOf(net.bo))).containsExactly("order", "next");
+    assertThat(net.bo.stores().getFirst().valueBytes()).isZero();
+    assertThat(author.awaitMembers(1)).isEqualTo(alone);
   }
 
   private InlineStore disk(int rank) {

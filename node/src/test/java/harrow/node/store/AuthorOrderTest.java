@@ -92,4 +92,15 @@ class AuthorOrderTest extends KeptCamp {
     camp.runFor(30 * SECOND);
     assertThat(told(cy)).containsExactly("gap [ana]");
   }
+
+  @Test
+  void aFailedTransactionAtTheAuthorLetsNoneOvertakeItsOwnLiveCopy() {
+    hold("go");
+    ana.full = true;
+    ana.putMany("k", 1, "v");
+    ana.full = false;
+    camp.link(ana, bo);
+    camp.settle();
+    assertThat(held(bo)).isEmpty();
+  }
 }

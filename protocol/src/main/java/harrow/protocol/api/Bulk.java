@@ -25,12 +25,21 @@ public interface Bulk {
     }
   }
 
+  /** A device on the other side of the edge of the view, and the generation that it has proved. */
+  record Outsider(Neighbour neighbour, int generation) {}
+
   /** What is heard of the groups that have been opened. No method may call the protocol. */
   interface Listener {
     /** The group is now in that view, and these are all of its neighbours. */
     void onNeighbours(String group, View view, List<Neighbour> neighbours);
 
     void onPiece(String group, long neighbour, byte[] piece);
+
+    /**
+     * At a member, these are the devices within reach that belong and are not in the view. At such
+     * a device they are the members that hold something for it, and are told again with each offer.
+     */
+    default void onOutsiders(String group, boolean isMember, List<Outsider> outsiders) {}
   }
 
   /** Until there is a listener, all pieces are ignored. */

@@ -13,6 +13,9 @@ public record Neighbour(long id, String name, Way way) {
     NEAR,
     /** It leaves the site, but its round trip is short and neither uplink is thin. */
     QUICK,
-    SLOW
+    SLOW,
+
+    /** There is no link, and the members between the two carry their pieces. */
+    TUNNEL
   }
 }

@@ -1,12 +1,12 @@
 package harrow.protocol.store;
 
 import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.wire.MalformedException.require;
 
 import harrow.protocol.api.Belonging;
 import harrow.protocol.api.Bulk;
 import harrow.protocol.api.Neighbour;
-import harrow.protocol.congestion.Budget;
 import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.StoreFrame;
 import harrow.protocol.link.Link;
@@ -15,92 +15,71 @@ import harrow.protocol.membership.Group;
 import harrow.protocol.roster.Member;
 import harrow.protocol.service.Service;
 import harrow.protocol.station.Station;
+import harrow.protocol.store.Lanes.Lane;
 import harrow.protocol.store.Piece.Topic;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The engine's part in the exchange: it knows who the neighbours are, and sends them pieces when a
- * link has room to spare (X5). A group that nobody has opened costs it nothing.
+ * The engine's part in the exchange: it knows who the neighbours are, and carries their pieces
+ * (X5). A group that nobody has opened costs it nothing.
  */
 public final class BulkLinks implements Service, Bulk {
   /** The tree can change within a view, so it is looked at this often while the node is awake. */
   private static final long REVIEW_US = 100 * MS;
 
-  /** The uplink's budget refills without any packet arriving, so a waiting piece needs a timer. */
-  private static final long RETRY_US = 10 * MS;
-
-  /** On a quick link an offer has its receipt before its first repeat. */
-  private static final long QUICK_ROUND_TRIP_US = Partner.FIRST_REPEAT_US * 3 / 5;
-
-  /** It also carries 1 Mbit/s, so that a needless reply is over in a second or two. */
-  private static final int QUICK_RATE = 125_000;
-
-  /** Pieces beyond either bound are dropped, and the exchange asks for them again. */
-  private static final int MAX_LINK_PIECES = 1 << 10;
-
-  private static final int MAX_NODE_PIECES = 8 << 10;
-
-  /** One neighbour in one group. */
-  private static final class Lane {
-    final Neighbour neighbour;
-    final NavigableMap<Integer, ArrayDeque<byte[]>> byTopic = new TreeMap<>();
-
-    /** Whether it came by a detour of its own, and so stays without being in the tree. */
-    boolean guest;
-
-    /** Whether either end has asked for it, so that the other must be told when it ends. */
-    boolean wasDetour;
-
-    Lane(Neighbour neighbour) {
-      this.neighbour = neighbour;
-    }
-
-    int queued() {
-      return byTopic.values().stream().mapToInt(ArrayDeque::size).sum();
-    }
-  }
-
-  private static final class Opened {
+  private final class Opened {
     final Group group;
     final Map<Link, Lane> lanes = new LinkedHashMap<>();
+    final Tunnels tunnels;
+    final OutsideLinks outside;
     Set<String> detours = Set.of();
     @Nullable List<Neighbour> reported;
     List<Link> reportedBranches = List.of();
     long reportedView;
     long reviewUs;
-    boolean hasQueued;
 
     Opened(Group group) {
       this.group = group;
+      tunnels = new Tunnels(station, group, allLanes, lanes);
+      outside = new OutsideLinks(station, allLanes, group.name());
+    }
+
+    long dueUs() {
+      return Math.min(tunnels.dueUs(), outside.dueUs());
     }
   }
 
   private final Station station;
   private final Links links;
   private final Function<String, @Nullable Group> groups;
+  private final Predicate<String> belongsTo;
+  private final Lanes allLanes;
   private final Map<String, Opened> opened = new LinkedHashMap<>();
-  private final Map<Link, Scavenger> paces = new HashMap<>();
-  private @Nullable Listener listener;
-  private long lastId;
-  private int turn;
 
-  public BulkLinks(Station station, Links links, Function<String, @Nullable Group> groups) {
+  /** The groups that this device belongs to and is not in, and whose members have called it. */
+  private final Map<String, OutsideLinks> owed = new LinkedHashMap<>();
+
+  private @Nullable Listener listener;
+
+  public BulkLinks(
+      Station station,
+      Links links,
+      Function<String, @Nullable Group> groups,
+      Predicate<String> belongsTo) {
     this.station = station;
     this.links = links;
     this.groups = groups;
+    this.belongsTo = belongsTo;
+    allLanes = new Lanes(station, links);
   }
 
   @Override
@@ -127,36 +106,15 @@ public final class BulkLinks implements Service, Bulk {
 
   @Override
   public void send(String group, long neighbour, int topic, List<byte[]> pieces) {
-    if (!(opened.get(group) instanceof Opened open)) {
-      return;
+    if (opened.get(group) instanceof Opened open) {
+      open.lanes.values().stream()
+          .filter(lane -> lane.neighbour.id() == neighbour)
+          .forEach(lane -> lane.send(topic, pieces));
+      open.tunnels.send(neighbour, pieces);
+      open.outside.send(neighbour, topic, pieces);
+    } else if (owed.get(group) instanceof OutsideLinks outside) {
+      outside.send(neighbour, topic, pieces);
     }
-    open.lanes.forEach((link, lane) -> {
-      if (lane.neighbour.id() == neighbour && Piece.standsAlone(topic)) {
-        if (roomFor(link) > 0) {
-          lane.byTopic.computeIfAbsent(topic, _ -> new ArrayDeque<>()).addAll(pieces);
-          open.hasQueued = true;
-          station.agenda.soon();
-        }
-      } else if (lane.neighbour.id() == neighbour) {
-        lane.byTopic.remove(topic);
-        int taken = pieces.size() == 1 ? 1 : Math.clamp(roomFor(link), 1, pieces.size());
-        lane.byTopic.put(topic, new ArrayDeque<>(pieces.subList(0, taken)));
-        open.hasQueued = true;
-        station.agenda.soon();
-      }
-    });
-  }
-
-  private int roomFor(Link link) {
-    int atLink = MAX_LINK_PIECES;
-    int atNode = MAX_NODE_PIECES;
-    for (Opened open : opened.values()) {
-      if (open.hasQueued) {
-        atLink -= open.lanes.get(link) instanceof Lane lane ? lane.queued() : 0;
-        atNode -= open.lanes.values().stream().mapToInt(Lane::queued).sum();
-      }
-    }
-    return Math.min(atLink, atNode);
   }
 
   @Override
@@ -175,9 +133,28 @@ public final class BulkLinks implements Service, Bulk {
       return;
     }
     require(from.mayJoin(name), "not granted");
-    if (listener == null || !(groups.apply(name) instanceof Group group)) {
+    if (!(listener instanceof Listener store)) {
       return;
     }
+    if (!(groups.apply(name) instanceof Group group)) {
+      if (Piece.isOf(Topic.OWED, piece) && belongsTo.test(name)) {
+        owed.computeIfAbsent(name, _ -> new OutsideLinks(station, allLanes, name))
+            .onOwed(from, store);
+      }
+      if (owed.get(name) instanceof OutsideLinks outside) {
+        outside.onPiece(from, piece, store);
+      }
+    } else if (opened.get(name) instanceof Opened open
+        && !open.lanes.containsKey(from)
+        && !group.isInView(from)) {
+      open.outside.onPiece(from, piece, store);
+    } else if (!Piece.isOf(Topic.OWED, piece)) {
+      onPiece(group, from, piece, store);
+    }
+  }
+
+  private void onPiece(Group group, Link from, byte[] piece, Listener store) {
+    String name = group.name();
     Opened open = opened.get(name);
     if (Piece.isOf(Topic.PARTED, piece)) {
       if (open != null) {
@@ -197,7 +174,13 @@ public final class BulkLinks implements Service, Bulk {
     if (open != null && open.lanes.get(from) instanceof Lane lane) {
       lane.guest = isDetour || (lane.guest && !Piece.isOf(Topic.OFFER, piece));
       lane.wasDetour |= isDetour;
-      listener.onPiece(name, lane.neighbour.id(), piece);
+      if (Piece.isOf(Topic.TUNNEL, piece)) {
+        open.tunnels.onPiece(from, piece, (far, inner) -> store.onPiece(name, far.id(), inner));
+        open.reviewUs = 0;
+        station.agenda.soon();
+      } else {
+        store.onPiece(name, lane.neighbour.id(), piece);
+      }
     }
   }
 
@@ -206,7 +189,7 @@ public final class BulkLinks implements Service, Bulk {
     if (open.lanes.get(from) instanceof Lane lane && lane.wasDetour) {
       lane.guest = false;
       if (open.detours.contains(from.name())) {
-        open.lanes.remove(from);
+        Lanes.closeIf(open.lanes, from::equals);
       }
       open.reviewUs = 0;
       station.agenda.soon();
@@ -215,84 +198,71 @@ public final class BulkLinks implements Service, Bulk {
 
   @Override
   public void onReset(Link link) {
-    for (Opened open : opened.values()) {
-      if (open.lanes.remove(link) != null) {
-        open.reviewUs = 0;
-      }
-    }
+    opened.values().stream()
+        .filter(open -> open.lanes.containsKey(link))
+        .forEach(open -> open.reviewUs = 0);
+    closeLanes(link::equals);
   }
 
   @Override
   public void onRevocation() {
-    opened.values().forEach(open -> open.lanes.keySet().removeIf(Link::isRevoked));
+    closeLanes(Link::isRevoked);
+    opened.values().forEach(open -> open.tunnels.closeAll());
+  }
+
+  private void closeLanes(Predicate<Link> which) {
+    for (Opened open : opened.values()) {
+      Lanes.closeIf(open.lanes, which);
+      Lanes.closeIf(open.outside.lanes, which);
+    }
+    owed.values().forEach(outside -> Lanes.closeIf(outside.lanes, which));
   }
 
   @Override
   public void onGroupsChanged() {
-    opened.values().removeIf(open -> !open.group.equals(groups.apply(open.group.name())));
+    for (Opened open : List.copyOf(opened.values())) {
+      if (!open.group.equals(groups.apply(open.group.name()))) {
+        opened.remove(open.group.name());
+        Lanes.closeIf(open.lanes, _ -> true);
+        open.tunnels.closeAll();
+        open.outside.close(listener);
+      }
+    }
+    endOwed();
+  }
+
+  private void endOwed() {
+    for (Map.Entry<String, OutsideLinks> each : List.copyOf(owed.entrySet())) {
+      if (groups.apply(each.getKey()) != null || each.getValue().isSilent()) {
+        owed.remove(each.getKey());
+        each.getValue().close(listener);
+      }
+    }
   }
 
   /** Sends what there is room for. It runs after the groups have taken what they need. */
   public void fillLinks() {
-    if (opened.isEmpty()) {
+    if (!owed.isEmpty()) {
+      endOwed();
+    } else if (opened.isEmpty()) {
       return;
     }
-    List<BooleanSupplier> senders = new ArrayList<>(0);
     for (Opened open : opened.values()) {
       if (open.group.isChanging()) {
-        // Whoever has departed must get nothing more, and only the next view says who has.
         open.reviewUs = 0;
         // A detour ends with its view at both ends, and is made again if it is still needed.
-        open.lanes
-            .values()
-            .removeIf(lane -> lane.guest || open.detours.contains(lane.neighbour.name()));
-        continue;
-      }
-      if (open.hasQueued || station.nowUs() >= open.reviewUs) {
+        Lanes.closeIf(
+            open.lanes, link -> laneTo(open, link).guest || open.detours.contains(link.name()));
+      } else if (allLanes.isAnyBusy(open.lanes)
+          || station.nowUs() >= Math.min(open.reviewUs, open.dueUs())) {
         review(open);
       }
-      if (open.hasQueued) {
-        open.hasQueued = false;
-        open.lanes.forEach((link, lane) -> senders.add(() -> sendOne(open, link, lane)));
+      if (open.dueUs() != NEVER) {
+        var _ = station.agenda.due(open.dueUs());
       }
     }
-    Collections.rotate(senders, senders.isEmpty() ? 0 : turn);
-    while (!senders.isEmpty()) {
-      senders.removeIf(sender -> !sender.getAsBoolean());
-    }
-  }
-
-  private boolean sendOne(Opened open, Link link, Lane lane) {
-    if (lane.byTopic.isEmpty()) {
-      return false;
-    }
-    if (!hasRoom(link)) {
-      open.hasQueued = true;
-      var _ = station.agenda.due(station.nowUs() + RETRY_US);
-      return false;
-    }
-    ArrayDeque<byte[]> first = lane.byTopic.firstEntry().getValue();
-    byte[] piece = first.remove();
-    new StoreFrame(open.group.name(), piece).sendTo(link);
-    if (link.isFar()) {
-      paces
-          .computeIfAbsent(link, _ -> new Scavenger(rateTo(link)))
-          .spend(station.nowUs(), piece.length, 3 * RETRY_US, link.minRttUs(), link.queueUs());
-    }
-    if (first.isEmpty()) {
-      lane.byTopic.pollFirstEntry();
-    }
-    turn = station.pick(Integer.MAX_VALUE);
-    return true;
-  }
-
-  private boolean hasRoom(Link link) {
-    if (link.room() <= 0 || link.isClaimed() || link.isDown()) {
-      return false;
-    }
-    return !link.isFar()
-        || (!links.budget().isFull()
-            && (!(paces.get(link) instanceof Scavenger pace) || pace.allows(station.nowUs())));
+    // Whoever has departed must get nothing more, and only the next view says who has.
+    allLanes.fill(name -> opened.get(name) instanceof Opened open && open.group.isChanging());
   }
 
   private void review(Opened open) {
@@ -308,14 +278,27 @@ public final class BulkLinks implements Service, Bulk {
         }
       }
     }
-    wanted.removeIf(link -> !open.group.isInView(link));
+    List<String> unlinked =
+        wanted.stream()
+            .filter(
+                link -> !branches.contains(link) && (link.isDown() || !open.group.isInView(link)))
+            .map(Link::name)
+            .toList();
+    wanted.removeIf(link -> !open.group.isInView(link) || unlinked.contains(link.name()));
     for (Link link : List.copyOf(open.lanes.keySet())) {
       if (!wanted.contains(link)) {
         endUnlessGuest(open, link);
       }
     }
     wanted.forEach(link -> laneTo(open, link).wasDetour |= open.detours.contains(link.name()));
-    List<Neighbour> neighbours = open.lanes.values().stream().map(lane -> lane.neighbour).toList();
+    List<Neighbour> neighbours =
+        Stream.concat(
+                open.lanes.values().stream().map(lane -> lane.neighbour),
+                open.tunnels.review(unlinked).stream())
+            .toList();
+    if (listener != null) {
+      open.outside.review(open.group, links, listener);
+    }
     // An orphan in a view of several has yet to find its place, and must not seem to be alone.
     boolean orphaned = neighbours.isEmpty() && open.group.members().size() > 1;
     long view = open.group.viewId();
@@ -327,10 +310,7 @@ public final class BulkLinks implements Service, Bulk {
       open.reportedView = view;
       open.reported = neighbours;
       open.reportedBranches = branches;
-      paces
-          .keySet()
-          .removeIf(
-              link -> opened.values().stream().noneMatch(each -> each.lanes.containsKey(link)));
+
       List<String> members = open.group.members().stream().map(Member::name).toList();
       String parent = open.group.isRoot() || branches.isEmpty() ? "" : branches.getFirst().name();
       Set<String> names = branches.stream().map(Link::name).collect(Collectors.toSet());
@@ -339,9 +319,9 @@ public final class BulkLinks implements Service, Bulk {
   }
 
   private static void endUnlessGuest(Opened open, Link link) {
-    boolean isMember = open.group.isInView(link);
+    boolean isMember = open.group.isInView(link) && !link.isDown();
     if (open.lanes.get(link) instanceof Lane lane && !(lane.guest && isMember)) {
-      open.lanes.remove(link);
+      Lanes.closeIf(open.lanes, link::equals);
       if (lane.wasDetour && isMember && !link.isFlooded()) {
         byte[] piece = Piece.cut(Topic.PARTED, 0, new byte[0]).getFirst();
         new StoreFrame(open.group.name(), piece).sendTo(link);
@@ -350,22 +330,6 @@ public final class BulkLinks implements Service, Bulk {
   }
 
   private Lane laneTo(Opened open, Link link) {
-    return open.lanes.computeIfAbsent(
-        link, _ -> new Lane(new Neighbour(++lastId, link.name(), wayOf(link))));
-  }
-
-  private Neighbour.Way wayOf(Link link) {
-    if (!link.isFar()) {
-      return Neighbour.Way.NEAR;
-    }
-    return link.minRttUs() <= QUICK_ROUND_TRIP_US && rateTo(link) >= QUICK_RATE
-        ? Neighbour.Way.QUICK
-        : Neighbour.Way.SLOW;
-  }
-
-  /** The bytes a second that both uplinks are known to carry. */
-  private double rateTo(Link link) {
-    Budget own = links.budget();
-    return Math.min(Math.max(own.controller.capacity(), own.knownRate()), link.peerRate());
+    return open.lanes.computeIfAbsent(link, _ -> allLanes.open(open.group.name(), link));
   }
 }

@@ -26,8 +26,10 @@ final class Entitlement {
   private final SequencedMap<Digest, Recipients> lists = new LinkedHashMap<>();
   private final SequencedMap<Question, Listed> answers = new LinkedHashMap<>();
   private final Supplier<Belonging> belonging;
+  private final Outsiders outsiders;
 
-  Entitlement(Records records, Supplier<Belonging> belonging) {
+  Entitlement(Records records, Supplier<Belonging> belonging, Outsiders outsiders) {
+    this.outsiders = outsiders;
     this.records = records;
     this.belonging = belonging;
   }
@@ -97,8 +99,14 @@ final class Entitlement {
     return belonging().present().keySet().stream().allMatch(member -> admits(id, member));
   }
 
-  /** Whether a member of the view is listed, and has not left since. */
+  /**
+   * Whether a member of the view, or a device outside it (H10), is listed and has not left since.
+   */
   boolean admits(Digest id, String member) {
+    if (!belonging().present().containsKey(member)) {
+      return !belonging().left().contains(member)
+          && lists(id, member, outsiders.generationOf(member));
+    }
     return belonging().present().get(member) instanceof Belonging.Present present
         && (belonging().generations().containsKey(member) || listed(id, member).isVisitor)
         && lists(id, member, present.generation());

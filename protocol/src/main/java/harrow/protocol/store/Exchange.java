@@ -1,6 +1,5 @@
 package harrow.protocol.store;
 
-import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.station.Agenda.SECOND;
 
@@ -13,7 +12,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -173,8 +171,7 @@ final class Exchange {
       }
       if (fetching) {
         partner.compare(() -> fingerprints(partner, false));
-        nextUs = Math.min(nextUs, fetch(partner, Topic.ASK, each -> each.pull));
-        nextUs = Math.min(nextUs, fetch(partner, Topic.FILE_ASK, each -> each.filePull));
+        nextUs = Math.min(nextUs, partner.fetch(partners));
       }
     }
     detours.review(kept.get(), view, failing);
@@ -226,29 +223,6 @@ final class Exchange {
       alone = echo.sum(List.of());
     }
     return alone;
-  }
-
-  private long fetch(Partner partner, Topic topic, Function<Partner, Pull> pulls) {
-    Pull pull = pulls.apply(partner);
-    if (pull.mayAsk()) {
-      if (!context.mayAsk().test(partner.neighbour.name())) {
-        return records.nowUs() + 100 * MS;
-      }
-      long serial = context.serials().getAsLong();
-      // A second copy over a cheaper way costs less than waiting for a dearer one.
-      List<Partner> rivals =
-          others(partner)
-              .filter(other -> other.neighbour.way().compareTo(partner.neighbour.way()) <= 0)
-              .toList();
-      byte[] ask =
-          pull.ask(
-              serial,
-              range -> rivals.stream().anyMatch(other -> pulls.apply(other).isFetching(range)));
-      if (ask != null) {
-        partner.send(topic, serial, ask);
-      }
-    }
-    return pull.dueUs();
   }
 
   /** A node that is known to be failing must be able to say so, even if it can read nothing. */

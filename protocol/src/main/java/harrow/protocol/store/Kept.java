@@ -5,6 +5,7 @@ import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.crypto.Credential;
 import harrow.protocol.api.Belonging;
+import harrow.protocol.api.Bulk;
 import harrow.protocol.kept.Digest;
 import harrow.protocol.kept.LivePost;
 import harrow.protocol.kept.MessageId;
@@ -12,6 +13,7 @@ import harrow.protocol.kept.Post;
 import harrow.protocol.kept.Receipt;
 import harrow.protocol.kept.Recipients;
 import harrow.protocol.wire.MalformedException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.SequencedCollection;
 import java.util.Set;
@@ -36,6 +38,7 @@ public final class Kept {
 
   final ReceiptPolls polls;
   final Reach reach;
+  final Outsiders outsiders;
   final RecentlyLive live = new RecentlyLive();
   private final Replicas.Context context;
   private final Records records;
@@ -48,6 +51,13 @@ public final class Kept {
 
   private boolean changed;
   private boolean owesReview;
+
+  /**
+   * This node's saved messages that may yet go out live. A failed transaction changes nothing in
+   * that.
+   */
+  private final Set<MessageId> inFlight = new HashSet<>();
+
   private boolean isEverybodyHere;
 
   /** Whether the open transaction has taken a live message. */
@@ -64,7 +74,8 @@ public final class Kept {
     this.records = records;
     this.exchange = exchange;
     polls = new ReceiptPolls(context.identity(), records, exchange, new PollClient());
-    reach = new Reach(records, exchange, polls, () -> belonging);
+    outsiders = new Outsiders(context, records, this);
+    reach = new Reach(records, exchange, outsiders, polls, () -> belonging);
   }
 
   private final class PollClient implements ReceiptPolls.Client {
@@ -89,6 +100,11 @@ public final class Kept {
   private Loaded loaded() {
     if (loaded == null) {
       Posts posts = new Posts(context, records, reach, () -> belonging);
+      for (MessageId id : inFlight) {
+        if (posts.feeds.find(id) instanceof Feed feed) {
+          feed.inFlight.add(id.seq());
+        }
+      }
       loaded =
           new Loaded(
               posts,
@@ -144,6 +160,11 @@ public final class Kept {
     owesReview = true;
   }
 
+  /** See {@link Bulk.Listener#onOutsiders}. */
+  public void onOutsiders(boolean isMember, List<Bulk.Outsider> latest) {
+    outsiders.onOutsiders(isMember, latest);
+  }
+
   void onView() {
     live.reach(RecentlyLive.Place.NONE);
     reach.onView();
@@ -160,6 +181,7 @@ public final class Kept {
   public void onLive(Credential author, LivePost live, RecentlyLive.Place place) {
     hasUncommitted = true;
     this.live.reach(place);
+    inFlight.remove(live.id(author.name()));
     Post post = live.post();
     Feed feed = feedOf(author, live);
     if (feed != null) {
@@ -207,10 +229,12 @@ public final class Kept {
 
   /** This node's own live message has had its outcome, which shows nothing of others' disks. */
   public void onOutcome(MessageId id) {
+    inFlight.remove(id);
     if (posts().feeds.find(id) instanceof Feed feed) {
       if (feed.inFlight.remove(id.seq())) {
         // Neighbours may have asked for it already, and been refused.
         exchange.partners().forEach(Partner::offerAgain);
+        outsiders.onChanged();
         ownCameBack = true;
         posts().order.stir(feed);
       }
@@ -253,6 +277,7 @@ public final class Kept {
       return nowUs;
     }
     if (reach.takeRefetch()) {
+      outsiders.fetchAgain();
 
       exchange.fetchAgain();
       return nowUs;
@@ -263,6 +288,7 @@ public final class Kept {
     }
 
     long nextUs = Math.min(reach.dueUs(), polls.advance(posts.feeds));
+    nextUs = Math.min(nextUs, outsiders.advance());
     hasCaughtUp = hasCaughtUp || (exchange.hasCompany() && reach.hasGathered(reach.view()));
     if (posts.feeds.all().isEmpty()) {
       return nextUs;
@@ -293,6 +319,9 @@ public final class Kept {
   }
 
   void onCommit() {
+    if (loaded != null) {
+      inFlight.addAll(loaded.writer.takeSent());
+    }
     hasUncommitted = false;
     if (changed && loaded instanceof Loaded(Posts posts, PostWriter _, Receipts receipts)) {
       changed = false;
@@ -310,6 +339,7 @@ public final class Kept {
   }
 
   void onRollback() {
+    outsiders.fetchAgain();
     loaded = null;
     ownCameBack = false;
     bypassesFor = List.of();

@@ -12,6 +12,7 @@ import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -175,14 +176,14 @@ final class Partner {
         hungAmong = new Reader(piece.bytes()).list(Offer.MAX_DETOURS, Contact::readName);
         hungUntilUs = records.nowUs() + HungDisk.LEASE_US;
       }
-      case PARTED -> {}
+      case PARTED, TUNNEL -> {}
       case RECEIPT -> {
         if (isOfPresentSession(new Reader(piece.bytes()).number())
             && piece.serial() == sentSerial) {
           repeatUs = NEVER;
         }
       }
-      case OFFER, DETOUR -> onOffer(piece.serial(), Offer.read(new Reader(piece.bytes())));
+      case OFFER, DETOUR, OWED -> onOffer(piece.serial(), Offer.read(new Reader(piece.bytes())));
       case POLL -> kept.polls.onPoll(this, new Reader(piece.bytes()));
       case ANSWER -> kept.polls.onAnswer(piece.bytes());
       case FILE_ASK -> fileResponder.onAsk(piece);
@@ -266,6 +267,37 @@ final class Partner {
     }
   }
 
+  /** Asks for what none of those is bringing already, and returns when to look again. */
+  long fetch(List<Partner> all) {
+    return Math.min(
+        fetch(all, Topic.ASK, each -> each.pull),
+        fetch(all, Topic.FILE_ASK, each -> each.filePull));
+  }
+
+  private long fetch(List<Partner> all, Topic topic, Function<Partner, Pull> pulls) {
+    Pull pull = pulls.apply(this);
+    if (pull.mayAsk()) {
+      if (!context.mayAsk().test(neighbour.name())) {
+        return records.nowUs() + 100 * MS;
+      }
+      long serial = context.serials().getAsLong();
+      // A second copy over a cheaper way costs less than waiting for a dearer one.
+      List<Partner> rivals =
+          all.stream()
+              .filter(other -> !other.equals(this))
+              .filter(other -> other.neighbour.way().compareTo(neighbour.way()) <= 0)
+              .toList();
+      byte[] ask =
+          pull.ask(
+              serial,
+              range -> rivals.stream().anyMatch(other -> pulls.apply(other).isFetching(range)));
+      if (ask != null) {
+        send(topic, serial, ask);
+      }
+    }
+    return pull.dueUs();
+  }
+
   private static void pullIfOffered(Pull into, Offer offer, int kind, Supplier<List<Long>> ours) {
     long offered = fingerprint(offer.fingerprints(), kind);
     if (offered != 0 && offered != fingerprint(ours.get(), kind)) {
@@ -325,9 +357,10 @@ final class Partner {
               + switch (neighbour.way()) {
                 case NEAR -> NEAR_GAP_US;
                 case QUICK -> QUICK_GAP_US;
-                case SLOW -> SLOW_GAP_US;
+                case SLOW, TUNNEL -> SLOW_GAP_US;
               };
-      repeatGapUs = neighbour.way() == Neighbour.Way.SLOW ? SLOW_GAP_US : FIRST_REPEAT_US;
+      repeatGapUs =
+          neighbour.way().compareTo(Neighbour.Way.SLOW) >= 0 ? SLOW_GAP_US : FIRST_REPEAT_US;
     }
     if (sent != null && (news || nowUs >= repeatUs)) {
       send(topic, sentSerial, sent.encode());
@@ -339,7 +372,14 @@ final class Partner {
   }
 
   void send(Topic topic, long serial, byte[] message) {
-    List<byte[]> pieces = Piece.cut(topic, serial, message);
+    List<byte[]> pieces =
+        Piece.cut(
+            topic,
+            serial,
+            message,
+            neighbour.way() == Neighbour.Way.TUNNEL
+                ? Piece.TUNNELLED_BODY_BYTES
+                : Piece.BODY_BYTES);
     context
         .afterCommit()
         .accept(() -> context.outputs().send(records.group, neighbour.id(), topic.code(), pieces));

@@ -29,7 +29,11 @@ record Piece(Topic topic, long serial, int index, boolean last, byte[] bytes) {
     /** The sender's disk hangs, and these are its neighbours (X7). */
     HUNG,
     /** The sender does not have the receiver for a neighbour. Only {@link BulkLinks} heeds it. */
-    PARTED;
+    PARTED,
+    /** It belongs to {@link Tunnels}, and has a form of its own. */
+    TUNNEL,
+    /** An offer to a device that belongs, and is not in the group (H10). */
+    OWED;
 
     @SuppressWarnings("EnumOrdinal")
     int code() {
@@ -39,14 +43,21 @@ record Piece(Topic topic, long serial, int index, boolean last, byte[] bytes) {
 
   static final int BODY_BYTES = Bulk.MAX_PIECE_BYTES - 16;
 
+  /** It leaves room for a tunnel's number, counter and tag. */
+  static final int TUNNELLED_BODY_BYTES = BODY_BYTES - 40;
+
   /** Enough for the longest reply. */
   private static final int MAX_PIECES = 384;
 
   static List<byte[]> cut(Topic topic, long serial, byte[] message) {
+    return cut(topic, serial, message, BODY_BYTES);
+  }
+
+  static List<byte[]> cut(Topic topic, long serial, byte[] message, int bodyBytes) {
     List<byte[]> pieces = new ArrayList<>();
     int from = 0;
     do {
-      int length = Math.min(BODY_BYTES, message.length - from);
+      int length = Math.min(bodyBytes, message.length - from);
       Writer out =
           new Writer(16 + length).number(topic.code()).number(serial).number(pieces.size());
       pieces.add(out.flag(from + length == message.length).raw(message, from, length).toBytes());
@@ -67,7 +78,9 @@ record Piece(Topic topic, long serial, int index, boolean last, byte[] bytes) {
 
   /** Whether a message of that topic adds to those that are queued, rather than replace them. */
   static boolean standsAlone(int topic) {
-    return topic == Topic.POLL.code() || topic == Topic.ANSWER.code();
+    return topic == Topic.POLL.code()
+        || topic == Topic.ANSWER.code()
+        || topic == Topic.TUNNEL.code();
   }
 
   static boolean isOf(Topic topic, byte[] bytes) {

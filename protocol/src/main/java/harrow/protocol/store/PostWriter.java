@@ -11,6 +11,7 @@ import harrow.protocol.kept.Body;
 import harrow.protocol.kept.Digest;
 import harrow.protocol.kept.FeedHeader;
 import harrow.protocol.kept.LivePost;
+import harrow.protocol.kept.MessageId;
 import harrow.protocol.kept.Post;
 import harrow.protocol.kept.Recipients;
 import harrow.protocol.kept.Spans;
@@ -83,6 +84,7 @@ public final class PostWriter {
   private @Nullable Belonging listedFrom;
   private @Nullable Recipients recipients;
   private boolean hasSent;
+  private final List<MessageId> sent = new ArrayList<>();
 
   PostWriter(Replicas.Context context, Posts posts, BooleanSupplier isCatchingUp) {
     this.isCatchingUp = isCatchingUp;
@@ -122,6 +124,7 @@ public final class PostWriter {
               (int) file.lastSeq);
     }
     Post post = append(to, new Body(body.payload(), body.keepS(), body.key(), attachment));
+    sent.add(to.feed.idOf(post.seq()));
     boolean introduces = list.id().equals(introducedList) && introduced.add(priority);
     return new LivePost(to.feed.header, post, introduces ? list.encoded() : new byte[0]);
   }
@@ -143,6 +146,17 @@ public final class PostWriter {
       append(file, new Body(new Payload(part, false), keepS + UPLOAD_S, "", null));
     }
     return file.payloadBytes;
+  }
+
+  /** Those that have been stored since this was last asked, and are still in flight. */
+  List<MessageId> takeSent() {
+    List<MessageId> flying =
+        sent.stream()
+            .filter(
+                id -> posts.feeds.find(id) instanceof Feed feed && feed.inFlight.contains(id.seq()))
+            .toList();
+    sent.clear();
+    return flying;
   }
 
   /** Says those keyed messages again, with times that stand. Returns whether there were any. */

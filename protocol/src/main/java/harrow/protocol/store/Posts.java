@@ -54,7 +54,8 @@ final class Posts {
     this.context = context;
     this.records = records;
     rows = records.shelf.posts();
-    feeds = new Feeds(records, new Entitlement(records, belonging), context.limits());
+    feeds =
+        new Feeds(records, new Entitlement(records, belonging, reach.outsiders), context.limits());
     arrivals = new Arrivals(records.shelf);
     keys = new Keys(records);
     order =
@@ -101,6 +102,7 @@ final class Posts {
     String author = feed.author.name();
     String key = Keys.of(feed, post);
     feed.had.add(post.seq());
+    reach.outsiders.onChanged();
     feed.latestUs = Math.max(feed.latestUs, post.timeUs());
     records.clock.follow(post.timeUs());
     feeds.touch(feed);

@@ -24,6 +24,7 @@ final class Reach {
   private static final long MERGE_US = 5 * SECOND;
 
   final ReceiptPolls polls;
+  final Outsiders outsiders;
   private final Records records;
   private final Exchange exchange;
   private final Supplier<Belonging> belonging;
@@ -37,7 +38,13 @@ final class Reach {
   private long newViewUs;
   private long steadyUs;
 
-  Reach(Records records, Exchange exchange, ReceiptPolls polls, Supplier<Belonging> belonging) {
+  Reach(
+      Records records,
+      Exchange exchange,
+      Outsiders outsiders,
+      ReceiptPolls polls,
+      Supplier<Belonging> belonging) {
+    this.outsiders = outsiders;
     this.records = records;
     this.exchange = exchange;
     this.polls = polls;
@@ -95,7 +102,8 @@ final class Reach {
 
   /** Whether every member has given what it held in that view or a later one. */
   boolean hasGathered(long sinceView) {
-    return !exchange.hasCompany()
+    // From outside the view there is no telling what the members beyond the nearest hold.
+    return (!exchange.hasCompany() && !outsiders.isFetching())
         || (exchange.hasAllSince(sinceView)
             && members.containsAll(belonging.get().present().keySet()));
   }

@@ -172,6 +172,7 @@ public final class Replica {
   public boolean onPiece(long neighbour, byte[] piece) {
     try {
       exchange.onPiece(neighbour, piece);
+      kept.outsiders.onPiece(neighbour, piece);
       return true;
     } catch (MalformedException _) {
       return false;

@@ -55,6 +55,10 @@ final class Reply {
   private final Kept kept;
   private final String asker;
   private final int maxBytes;
+
+  /** Such a one gets no records, and nothing live (H10). */
+  private final boolean isForOutsider;
+
   private final Writer message = new Writer(256);
   private final Map<Credential, Integer> authors = new HashMap<>();
   private long lastPosition = -1;
@@ -65,6 +69,7 @@ final class Reply {
     this.records = records;
     this.kept = kept;
     this.asker = asker.name();
+    isForOutsider = kept.outsiders.includes(asker);
     maxBytes = asker.way() == Neighbour.Way.SLOW ? MAX_SLOW_BYTES : MAX_BYTES;
   }
 
@@ -73,6 +78,7 @@ final class Reply {
     for (Query query : queries) {
       int differing = 0;
       switch (query) {
+        case Query _ when reply.isForOutsider && !Feeds.covers(query.range()) -> {}
         case Query.Compare compare -> differing = reply.compare(compare);
         case Query.Follow follow -> reply.full = !reply.feeds(follow).answer(follow);
         case Query.Fetch(Range range, List<Item> held) ->
@@ -116,7 +122,12 @@ final class Reply {
 
   private FeedReply feeds(Query.Follow query) {
     if (feeds == null) {
-      feeds = new FeedReply(this, kept.posts(), asker, kept.live.after(query.reached()));
+      feeds =
+          new FeedReply(
+              this,
+              kept.posts(),
+              asker,
+              isForOutsider ? Map.of() : kept.live.after(query.reached()));
     }
     return feeds;
   }

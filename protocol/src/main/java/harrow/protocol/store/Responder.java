@@ -28,7 +28,7 @@ final class Responder {
       queries.clear();
     }
     if (piece.serial() == serial) {
-      require(piece.index() <= Query.MAX_ASK_BYTES / Piece.BODY_BYTES, "ask too long");
+      require(piece.index() <= Query.MAX_ASK_BYTES / Piece.TUNNELLED_BODY_BYTES, "ask too long");
       for (byte[] part : ask.add(piece)) {
         Query query = Query.read(new Reader(part));
         // So one ask reads no record twice.

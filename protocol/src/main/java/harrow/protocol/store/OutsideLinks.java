@@ -1,0 +1,133 @@
+package harrow.protocol.store;
+
+import static harrow.protocol.station.Agenda.NEVER;
+import static harrow.protocol.station.Agenda.SECOND;
+
+import harrow.crypto.Credential;
+import harrow.protocol.api.Belonging;
+import harrow.protocol.api.Bulk;
+import harrow.protocol.link.Link;
+import harrow.protocol.link.Links;
+import harrow.protocol.membership.Group;
+import harrow.protocol.station.Station;
+import harrow.protocol.store.Lanes.Lane;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One group's links across the edge of its view (H10). At a member they lead to devices that belong
+ * and are not in the view. At such a device they lead to members that hold messages for it.
+ */
+final class OutsideLinks {
+  /** A device must be absent at two looks so far apart, since most are only about to join. */
+  private static final long LOOK_US = 4 * SECOND;
+
+  /** A device that is outside forgets the members once all have been silent for this long. */
+  private static final long SILENCE_US = 300 * SECOND;
+
+  final Map<Link, Lane> lanes = new LinkedHashMap<>();
+  private final Station station;
+  private final Lanes allLanes;
+  private final String group;
+  private final Set<Long> called = new HashSet<>();
+  private List<Link> absent = List.of();
+  private List<Bulk.Outsider> reported = List.of();
+  private long lookUs;
+  private long heardUs;
+
+  OutsideLinks(Station station, Lanes allLanes, String group) {
+    this.station = station;
+    this.allLanes = allLanes;
+    this.group = group;
+  }
+
+  /** A member uses the links that it has anyway, and dials nobody. */
+  void review(Group membership, Links links, Bulk.Listener listener) {
+    if (station.nowUs() < lookUs) {
+      return;
+    }
+    lookUs = station.nowUs() + LOOK_US;
+    Belonging belonging = membership.belonging();
+    List<Link> before = absent;
+    absent =
+        belonging.generations().keySet().stream()
+            .filter(name -> !belonging.present().containsKey(name))
+            .sorted()
+            .flatMap(name -> Stream.ofNullable(links.find(name)))
+            .filter(link ->
+                link.hasSession() && !link.isDown() && !link.isRevoked() && link.mayJoin(group))
+            .toList();
+    Lanes.closeIf(lanes, link -> !absent.contains(link));
+
+    absent.stream().filter(before::contains).forEach(this::laneTo);
+    if (!outsiders().equals(reported)) {
+      report(listener, true);
+    }
+  }
+
+  /**
+   * A member has something for this device. The store may have forgotten it, so it is told again.
+   */
+  void onOwed(Link member, Bulk.Listener listener) {
+    called.add(laneTo(member).neighbour.id());
+    report(listener, false);
+  }
+
+  private Lane laneTo(Link link) {
+    return lanes.computeIfAbsent(link, _ -> allLanes.open(group, link));
+  }
+
+  private void report(Bulk.Listener listener, boolean isMember) {
+    reported = outsiders();
+    called.retainAll(reported.stream().map(each -> each.neighbour().id()).toList());
+    listener.onOutsiders(group, isMember, reported);
+  }
+
+  private List<Bulk.Outsider> outsiders() {
+    return lanes.entrySet().stream()
+        .<Bulk.Outsider>mapMulti((each, all) -> {
+          if (each.getKey().credential() instanceof Credential proved) {
+            all.accept(new Bulk.Outsider(each.getValue().neighbour, proved.generation()));
+          }
+        })
+        .toList();
+  }
+
+  void send(long neighbour, int topic, List<byte[]> pieces) {
+    for (Lane lane : lanes.values()) {
+      if (lane.neighbour.id() == neighbour) {
+        called.add(neighbour);
+        lane.send(topic, pieces);
+      }
+    }
+  }
+
+  /** A member hears only those to which it has made an offer. */
+  void onPiece(Link from, byte[] piece, Bulk.Listener listener) {
+    if (lanes.get(from) instanceof Lane lane && called.contains(lane.neighbour.id())) {
+      heardUs = station.nowUs();
+      listener.onPiece(group, lane.neighbour.id(), piece);
+    }
+  }
+
+  /** When a device that is absent is to be looked at again, even if the node is idle. */
+  long dueUs() {
+    return absent.size() > lanes.size() ? lookUs : NEVER;
+  }
+
+  boolean isSilent() {
+    return station.nowUs() - heardUs > SILENCE_US;
+  }
+
+  void close(Bulk.@Nullable Listener listener) {
+    Lanes.closeIf(lanes, _ -> true);
+    if (listener != null && !reported.isEmpty()) {
+      report(listener, true);
+    }
+  }
+}

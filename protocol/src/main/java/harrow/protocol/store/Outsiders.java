@@ -1,0 +1,153 @@
+package harrow.protocol.store;
+
+import static harrow.protocol.station.Agenda.NEVER;
+import static harrow.protocol.station.Agenda.SECOND;
+
+import harrow.protocol.api.Bulk;
+import harrow.protocol.api.Neighbour;
+import harrow.protocol.store.Offer.Gathered;
+import harrow.protocol.store.Piece.Topic;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The exchange with a device that belongs, but is not in the group (H10). It goes one way, and only
+ * kept messages that are addressed to that device take it.
+ */
+final class Outsiders {
+  /** Every live message is news to such a device, so a stream of them is offered in batches. */
+  private static final long GAP_US = 2 * SECOND;
+
+  private final Replicas.Context context;
+  private final Records records;
+  private final Kept kept;
+  private final List<Partner> partners = new ArrayList<>();
+  private List<Bulk.Outsider> all = List.of();
+  private boolean gives;
+  private boolean hasNews;
+  private long offerUs;
+
+  Outsiders(Replicas.Context context, Records records, Kept kept) {
+    this.context = context;
+    this.records = records;
+    this.kept = kept;
+  }
+
+  void onOutsiders(boolean isMember, List<Bulk.Outsider> latest) {
+    all = latest;
+    gives = isMember;
+    hasNews = true;
+    partners.removeIf(
+        each -> latest.stream().noneMatch(it -> it.neighbour().equals(each.neighbour)));
+    if (!gives) {
+      latest.forEach(this::engage);
+    }
+  }
+
+  private void engage(Bulk.Outsider outsider) {
+    if (partners.stream().noneMatch(each -> each.neighbour.equals(outsider.neighbour()))) {
+      partners.add(new Partner(context, records, kept, outsider.neighbour()));
+    }
+  }
+
+  /** That of the credential which it has proved, or -1 if it is not one of them. */
+  int generationOf(String device) {
+    return all.stream()
+        .filter(each -> each.neighbour().name().equals(device))
+        .mapToInt(Bulk.Outsider::generation)
+        .findFirst()
+        .orElse(-1);
+  }
+
+  boolean includes(Neighbour neighbour) {
+    return all.stream().anyMatch(each -> each.neighbour().equals(neighbour));
+  }
+
+  /** Whether this node is the one that is outside, and some member is within its reach. */
+  boolean isFetching() {
+    return !gives && !partners.isEmpty();
+  }
+
+  void onChanged() {
+    hasNews = true;
+  }
+
+  /** What was being fetched may not have been saved. */
+  void fetchAgain() {
+    partners.forEach(Partner::fetchAgain);
+  }
+
+  void onPiece(long neighbour, byte[] bytes) {
+
+    for (Partner partner : partners) {
+      if (partner.neighbour.id() == neighbour
+          && Piece.read(bytes) instanceof Piece piece
+          && heeds(piece.topic())) {
+        partner.onPiece(piece);
+      }
+    }
+  }
+
+  private boolean heeds(Topic topic) {
+    return switch (topic) {
+      case RECEIPT, ASK, FILE_ASK -> gives;
+      case OWED, REPLY, FILE_REPLY -> !gives;
+      case OFFER, DETOUR, POLL, ANSWER, HUNG, PARTED, TUNNEL -> false;
+    };
+  }
+
+  /** Does what is due, and returns when more will be. */
+  long advance() {
+    long nextUs = gives && hasNews && !all.isEmpty() ? announce() : NEVER;
+    for (Partner partner : partners) {
+      if (gives) {
+        nextUs = Math.min(nextUs, partner.answer());
+        nextUs =
+            Math.min(
+                nextUs,
+                partner.offer(
+                    Topic.OWED,
+                    Gathered.NOTHING,
+                    Echo.Sources.NONE,
+                    false,
+                    List.of(),
+                    false,
+                    () -> fingerprints(partner)));
+      } else {
+        partner.pull.expire();
+        partner.filePull.expire();
+        // It has nobody to pass a gain on to.
+        var _ = partner.pull.takeGain();
+        var _ = partner.filePull.takeGain();
+        partner.compare(() -> fingerprints(partner));
+        nextUs = Math.min(nextUs, partner.fetch(partners));
+      }
+    }
+    return nextUs;
+  }
+
+  private long announce() {
+    if (records.nowUs() < offerUs) {
+      return offerUs;
+    }
+    offerUs = records.nowUs() + GAP_US;
+    hasNews = false;
+    Feeds feeds = kept.posts().feeds;
+    for (Bulk.Outsider each : all) {
+      if (feeds.all().stream()
+          .anyMatch(feed ->
+              feed.count > 0 && !feed.draft && feeds.mayGive(feed, each.neighbour().name()))) {
+        engage(each);
+      }
+    }
+    // A message that has ceased to be in flight changes no fingerprint.
+    partners.forEach(Partner::offerAgain);
+    return NEVER;
+  }
+
+  private List<Long> fingerprints(Partner partner) {
+    String name = partner.neighbour.name();
+    return List.of(
+        0L, 0L, kept.fingerprint(Feeds.MESSAGES, name), kept.fingerprint(Feeds.FILES, name));
+  }
+}
