@@ -47,6 +47,11 @@ public final class Internals {
     return group(group) == null ? null : read(group(group), "views", "current");
   }
 
+  /** How many sends it has sealed in that view, and has yet to give an outcome. */
+  public int openSends(String group) {
+    return view(group) == null ? 0 : read(view(group).pending(), "messages");
+  }
+
   /** The node's secrets in the roll call that is under way. */
   public Fold fold(String group) {
     return read(group(group), "seat", "rekey", "phase", "attempt", "rollCall", "fold");

@@ -52,6 +52,7 @@ final class Neighbours {
     boolean standsIn;
 
     long addedUs;
+    boolean wasDialledOverTcp;
 
     private Entry(
         Source source, Address address, @Nullable Contact contact, @Nullable Link introducer) {

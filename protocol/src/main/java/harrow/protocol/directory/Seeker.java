@@ -27,7 +27,7 @@ final class Seeker {
   /** By then two dials over UDP have had time to be answered. */
   private static final long TCP_AFTER_US = 3 * SECOND;
 
-  /** While a relay answers, TCP is tried only this often. */
+  /** While a relay answers over UDP, TCP is tried only this often. */
   private static final long TCP_AT_LEISURE_US = 60 * SECOND;
 
   /** Round robin among those that share a pace. */
@@ -112,21 +112,37 @@ final class Seeker {
           strangers, ROUND_US / Math.max(1, strangers.size()), links::mayCanvass, this::probe);
     }
     if (station.effects.hasTcp()) {
-      // W8: it may be a relay, and UDP may be blocked. If another answers that is no relay, it is
-      // not.
-      List<Entry> relays =
-          strangers.stream()
-              .filter(entry -> mayBeRelay(entry) && station.nowUs() - entry.addedUs >= TCP_AFTER_US)
-              .toList();
-      boolean pressing =
-          neighbours.where(this::mayBeRelay).noneMatch(entry -> neighbours.answers(entry.address));
-      long gapUs = pressing ? ROUND_US / Math.max(1, relays.size()) : TCP_AT_LEISURE_US;
-      overTcp.serve(
-          relays,
-          gapUs,
-          () -> pressing || links.relays().isAnyUp(),
-          entry -> links.dialOverTcp(entry.address));
+      serveOverTcp(strangers);
     }
+  }
+
+  /**
+   * W8: one may be a relay, and UDP may be blocked. If another answers that is no relay, it is not.
+   * If it is, every relay is needed, since other devices may have reached any one of them.
+   */
+  private void serveOverTcp(List<Entry> strangers) {
+    boolean blocked = links.relays().isAnyOverTcp();
+    for (Entry entry : strangers) {
+      if (blocked && mayBeRelay(entry) && !entry.wasDialledOverTcp) {
+        dialOverTcp(entry);
+      }
+    }
+    List<Entry> waiting =
+        strangers.stream()
+            .filter(this::mayBeRelay)
+            .filter(entry -> station.nowUs() - entry.addedUs >= TCP_AFTER_US)
+            .toList();
+    boolean pressing = (blocked && !station.isMetered) || neighbours.where(this::mayBeRelay).noneMatch(each -> neighbours.answers(each.address));
+    overTcp.serve(
+        waiting,
+        pressing ? ROUND_US / Math.max(1, waiting.size()) : TCP_AT_LEISURE_US,
+        () -> pressing || links.relays().isAnyUp(),
+        this::dialOverTcp);
+  }
+
+  private void dialOverTcp(Entry entry) {
+    entry.wasDialledOverTcp = true;
+    links.dialOverTcp(entry.address);
   }
 
   private void probe(Entry entry) {

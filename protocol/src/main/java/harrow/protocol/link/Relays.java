@@ -104,6 +104,11 @@ public final class Relays {
     return relays.stream().anyMatch(Relay::isUp);
   }
 
+  /** Whether any was last reached over TCP, which shows that UDP is blocked. */
+  public boolean isAnyOverTcp() {
+    return relays.stream().anyMatch(relay -> relay.link.route.address().isTcp());
+  }
+
   /** Whether that is one of this node's relays, which it keeps in touch with anyway. */
   public boolean contains(Link link) {
     return numberOf(link) >= 0;

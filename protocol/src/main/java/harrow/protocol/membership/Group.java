@@ -184,6 +184,7 @@ public final class Group {
     } else {
       long sealed = station.counters.get(Counter.MESSAGES_SENT);
       views.sealAnew();
+      views.endIfTooOld();
       outbox.offer(send, views.open());
       observeSealsSince(sealed);
     }
@@ -193,6 +194,7 @@ public final class Group {
     passUs = LONG_AGO;
     long sealed = station.counters.get(Counter.MESSAGES_SENT);
     views.sealAnew();
+    views.endIfTooOld();
     outbox.withdraw(client, views.open());
     observeSealsSince(sealed);
   }
@@ -304,6 +306,7 @@ public final class Group {
   private void releaseHeld() {
     long sealed = station.counters.get(Counter.MESSAGES_SENT);
     views.sealAnew();
+    views.endIfTooOld();
     outbox.poll(views.open());
     observeSealsSince(sealed);
   }

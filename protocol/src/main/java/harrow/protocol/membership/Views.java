@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The succession of one member's views: the one installed, and how it gives way to the next. */
 final class Views {
+  private static final long KEY_LIFE_US = 3600 * SECOND;
   private static final long WIDEST_LIFE_US = 3600 * SECOND;
 
   /**
@@ -123,6 +124,13 @@ final class Views {
     if (open) {
       open = false;
       station.effects.emit(new Event.Rekeying(group));
+    }
+  }
+
+  /** K7: the root renews a view long before this, unless the machines have been suspended. */
+  void endIfTooOld() {
+    if (open() instanceof View view && view.ageUs() >= KEY_LIFE_US) {
+      end();
     }
   }
 

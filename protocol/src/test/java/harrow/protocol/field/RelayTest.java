@@ -196,6 +196,24 @@ class RelayTest {
     assertThat(peer(members.getFirst(), "ben").way().through()).isEqualTo("relay-0");
   }
 
+  /** B543: each reached one relay, and left the other for a minute. */
+  @Test
+  void sitesWithoutUdpMeetInTimeThoughTheyListTheirRelaysInDifferentOrders() {
+    field.onlyTcpPort = 443;
+    Machine one = relay();
+    Machine other = relay();
+    one.moveTo(newNat());
+    other.moveTo(newNat());
+    for (String name : List.of("ana", "ben")) {
+      members.add(field.add(name, "camp-" + name));
+      members.getLast().tcp = true;
+    }
+    members.getFirst().start(one, other).join(GROUP);
+    members.getLast().start(other, one).join(GROUP);
+
+    field.awaitView(HEAL_US, members);
+  }
+
   @Test
   void theBytesADayAreWhatTheNetworkCarries() {
     meet(1, true);

@@ -5,6 +5,7 @@ import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Promised.HEAL_US;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harrow.protocol.api.Result;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,6 +29,25 @@ class SleepTest {
     field.run(MINUTE);
 
     assertThat(members.getFirst().viewsInstalled).isEqualTo(views);
+  }
+
+  /** B544: here the nodes know how long they were suspended. */
+  @Test
+  void nothingGoesOutUnderTheKeyOfTheNightBefore() {
+    List<Machine> members = field.group(1, 3);
+    String old = members.getFirst().view().view();
+    members.forEach(member -> member.freeze(true));
+    field.run(600 * MINUTE);
+
+    members.forEach(member -> member.freeze(false));
+    members.forEach(Machine::send);
+    field.run(HEAL_US);
+
+    assertThat(members)
+        .flatMap(Machine::results)
+        .hasSize(3)
+        .allMatch(result -> result instanceof Result.Stable stable && !stable.view().equals(old));
+    assertThat(members).allMatch(member -> member.heard().size() == 3);
   }
 
   /** The two clocks then differ by more than they did, which looks like a delay on one way. */

@@ -11,10 +11,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 
 /**
  * Checks what the nodes of one network tell their clients against the promises that no fault may
- * break: one key, one order and true outcomes. It keeps hashes, since some tests fill a node's
+ * break: one key, one order, true outcomes, and no send in a view that has ended. It keeps hashes, since some tests fill a node's
  * heap.
  */
 public final class Safety {
@@ -59,6 +60,9 @@ public final class Safety {
     /** How many messages the outcomes so far have said that it will deliver. */
     int owed;
 
+    /** Once the view has ended, only the sends that were open then can have gone out in it. */
+    int outcomesLeft = Integer.MAX_VALUE;
+
     boolean hasMovedOn;
 
     Member(String label, History history) {
@@ -86,18 +90,32 @@ public final class Safety {
     keysOnly = true;
   }
 
-  /** Returns what is to be given every event of one run of one node. */
-  public Consumer<Event> watch() {
-    return new Run();
+  /**
+   * Returns what is to be given every event of one run of one node.
+   *
+   * @param openSends how many sends it has sealed in a group's view that have no outcome yet
+   */
+  public Consumer<Event> watch(ToIntFunction<String> openSends) {
+    return new Run(openSends);
   }
 
   private final class Run implements Consumer<Event> {
     private final Map<String, Member> current = new HashMap<>();
     private final Map<Name, Member> ever = new HashMap<>();
+    private final ToIntFunction<String> openSends;
+
+    Run(ToIntFunction<String> openSends) {
+      this.openSends = openSends;
+    }
 
     @Override
     public void accept(Event event) {
+      if (event instanceof Event.Outcome outcome) {
+        count(outcome);
+      }
       switch (event) {
+        case Event.Rekeying _ when current.get(event.group()) instanceof Member me ->
+            me.outcomesLeft = Math.min(me.outcomesLeft, openSends.applyAsInt(event.group()));
         case Event.View view -> install(view);
         case Event.Message _, Event.Outcome _ when keysOnly -> {}
         case Event.Message message -> deliver(message);
@@ -107,6 +125,19 @@ public final class Safety {
             vouch(new Name(event.group(), partial.view()), partial.seq(), partial.missing());
         case Event.Left _ -> current.remove(event.group());
         default -> {}
+      }
+    }
+
+    private void count(Event.Outcome outcome) {
+      String view =
+          switch (outcome.result()) {
+            case Result.Stable stable -> stable.view();
+            case Result.Partial partial -> partial.view();
+            case Result.Unknown unknown -> unknown.view();
+            case Result.Refused _ -> "";
+          };
+      if (ever.get(new Name(outcome.group(), view)) instanceof Member me) {
+        me.require(--me.outcomesLeft >= 0, "a send went out in a view that had ended");
       }
     }
 

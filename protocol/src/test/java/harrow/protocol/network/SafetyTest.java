@@ -14,8 +14,8 @@ import org.junit.jupiter.api.Test;
 /** Ana and Bo share a view, in which Ana has delivered a message of her own. */
 class SafetyTest {
   private final Safety safety = new Safety();
-  private final Consumer<Event> ana = safety.watch();
-  private final Consumer<Event> bo = safety.watch();
+  private final Consumer<Event> ana = safety.watch(_ -> 1);
+  private final Consumer<Event> bo = safety.watch(_ -> 0);
 
   SafetyTest() {
     ana.accept(view("ana", "v1", "k1", "ana", "bo"));
@@ -32,6 +32,14 @@ class SafetyTest {
   @Test
   void aKeyThatOutlivesItsView() {
     assertViolation(ana, view("ana", "v2", "k1", "ana"), "a key used again");
+  }
+
+  @Test
+  void aSendUnderTheOldKey() {
+    String group = message("v1", "go").group();
+    ana.accept(new Event.Rekeying(group));
+    ana.accept(new Event.Outcome(group, 1, new Result.Unknown("v1", false)));
+    assertViolation(ana, new Event.Outcome(group, 2, new Result.Unknown("v1", false)), "had ended");
   }
 
   @Test
