@@ -132,7 +132,11 @@ final class Seeker {
             .filter(this::mayBeRelay)
             .filter(entry -> station.nowUs() - entry.addedUs >= TCP_AFTER_US)
             .toList();
-    boolean pressing = (blocked && !station.isMetered) || neighbours.where(this::mayBeRelay).noneMatch(each -> neighbours.answers(each.address));
+    boolean pressing =
+        (blocked && !station.isMetered)
+            || neighbours
+                .where(this::mayBeRelay)
+                .noneMatch(each -> neighbours.answers(each.address));
     overTcp.serve(
         waiting,
         pressing ? ROUND_US / Math.max(1, waiting.size()) : TCP_AT_LEISURE_US,

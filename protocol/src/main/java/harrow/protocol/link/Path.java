@@ -153,6 +153,7 @@ final class Path implements Outbound.Fates {
       stampWaited = nowUs == resumedUs && waitUs == 0;
       transit.onStamp(nowUs, waitUs);
       means = header.means();
+      starvedWindow.onHeader(nowUs, peerPressure());
     }
     if (header.sizeHeard() > 0) {
       mtu.onConfirmed(header.sizeHeard());

@@ -20,10 +20,20 @@ final class StarvedWindow {
 
   private int earnedBytes;
   private long firstUs = NEVER;
+  private boolean isWarm;
   private long halvedUs = LONG_AGO;
 
   int bytes(int pressure) {
     return Starvation.windowBytes(pressure) + (Starvation.isShownBy(pressure) ? earnedBytes : 0);
+  }
+
+  /**
+   * A node that has just started needs all of its time for joining its groups. That is over once it
+   * has had time to spare, or the time of a heal.
+   */
+  void onHeader(long nowUs, int pressure) {
+    firstUs = Math.min(firstUs, nowUs);
+    isWarm |= nowUs - firstUs > (pressure == 0 ? Promised.SPLIT_US / 2 : Promised.HEAL_US);
   }
 
   /**
@@ -32,15 +42,12 @@ final class StarvedWindow {
    * @param lateUs how much longer its answer took than the path does
    */
   void onReceipt(long nowUs, int pressure, int inFlightBytes, int arrivedBytes, long lateUs) {
-    firstUs = Math.min(firstUs, nowUs);
-    // A node that has just started needs all of its time for joining its groups.
-    boolean isNew = nowUs - firstUs < Promised.HEAL_US;
     if (lateUs > BEARABLE_US) {
       if (nowUs - halvedUs > lateUs) {
         earnedBytes /= 2;
         halvedUs = nowUs;
       }
-    } else if (!isNew && inFlightBytes > bytes(pressure) / 2) {
+    } else if (isWarm && inFlightBytes > bytes(pressure) / 2) {
       earnedBytes += arrivedBytes;
     }
   }

@@ -28,6 +28,9 @@ public final class Candidacy {
   private final Tree tree;
   private boolean provisional;
 
+  /** Whether it stands aside alone, so that nobody's messages go through its full processor. */
+  private boolean relieved;
+
   // What it gave as its site in its last answer, and what that was called then.
   private @Nullable String listedSite;
   private @Nullable String foundSite;
@@ -58,7 +61,14 @@ public final class Candidacy {
     Contact former = contact.inSite(requireNonNullElse(listedSite, contact.site()));
     boolean renamed = !former.equals(contact);
     Contact listed = contact;
-    if ((provisional || renamed) && wouldDisplace(rank)) {
+    boolean wasRelieved = relieved;
+    relieved = station.agenda.isChronicallyStarved() && (relieved || hasFitterChild());
+    if (relieved) {
+      listed =
+          wasRelieved
+              ? former
+              : worstAlias(contact.inSite(contact.name()), uplink, NAMES_TRIED, Long.MAX_VALUE);
+    } else if ((provisional || renamed) && wouldDisplace(rank)) {
       // A better class of uplink is meant to move the root.
       Contact aside = worstAlias(contact, uplink, NAMES_TRIED, Long.MAX_VALUE);
       listed = wouldDisplace(rankOf(aside, uplink)) ? contact : aside;
@@ -71,6 +81,14 @@ public final class Candidacy {
     listedSite = listed.site();
     foundSite = contact.site();
     return listed;
+  }
+
+  /** T13: whether a member of its site hangs from it, who could relay in its place. */
+  private boolean hasFitterChild() {
+    return !tree.isRoot()
+        && tree.children().stream()
+            .anyMatch(
+                each -> !each.link.isFar() && !Starvation.isShownBy(each.link.peerPressure()));
   }
 
   /** The worst of so many that ranks no worse than that, or else the contact itself. */

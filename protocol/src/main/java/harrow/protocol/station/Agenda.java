@@ -199,6 +199,11 @@ public final class Agenda {
     starvation.onOverrun();
   }
 
+  /** L20: whether the node has lately been badly starved for seconds on end. */
+  public boolean isChronicallyStarved() {
+    return starvation.isChronic();
+  }
+
   /** The node had been at work for so long at that time. */
   public void heldUp(long timeUs, long byUs) {
     cycleBeganUs = NEVER;

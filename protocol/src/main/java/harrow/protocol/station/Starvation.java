@@ -19,10 +19,18 @@ public final class Starvation {
   /** Four packets. Each level below the highest allows four times as much. */
   private static final int LEAST_WINDOW_BYTES = 6 << 10;
 
+  /** The time constant of how much of the time its cycles have been very long. */
+  private static final long LASTING_US = Promised.SPLIT_US;
+
+  /** A node that has been relieved looks well, and would not be if it were given its work back. */
+  private static final long CHRONIC_US = 120 * SECOND;
+
   private final Load load;
   private double peakCycleUs;
   private long measuredUs;
   private int level;
+  private double severeShare;
+  private long chronicUs = Agenda.LONG_AGO;
 
   Starvation(Load load) {
     this.load = load;
@@ -71,6 +79,7 @@ public final class Starvation {
     }
     peakCycleUs *= StrictMath.exp((double) (measuredUs - load.measuredUs()) / MEMORY_US);
     peakCycleUs = Math.max(peakCycleUs, load.cycleUs());
+    double weight = (double) Math.min(load.measuredUs() - measuredUs, MEMORY_US) / LASTING_US;
     measuredUs = load.measuredUs();
     level = 0;
     while (level < LEVELS
@@ -78,6 +87,13 @@ public final class Starvation {
         && peakCycleUs > cycleUs(Pressure.MAX_LEVEL + level)) {
       level++;
     }
+    severeShare += weight * ((level >= LEVELS - 1 ? 1 : 0) - severeShare);
+    chronicUs = severeShare > 0.5 ? measuredUs : chronicUs;
+  }
+
+  /** Whether it has lately been at one of the two highest levels for seconds on end. */
+  boolean isChronic() {
+    return measuredUs - chronicUs < CHRONIC_US;
   }
 
   /** It holds until the load is next measured, which tells a mere pause apart. */

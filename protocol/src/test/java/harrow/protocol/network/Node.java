@@ -37,7 +37,8 @@ public class Node extends Computer implements Network.Program, Effects {
   /** Starts or restarts the engine, with what is on the disk. */
   public final void boot(Engine.Settings settings, Entropy entropy) {
     views.clear();
-    safety = network.safety.watch(group -> engine == null ? 0 : new Internals(engine).openSends(group));
+    safety =
+        network.safety.watch(group -> engine == null ? 0 : new Internals(engine).openSends(group));
     program = this;
     Observer observer = this instanceof Observer own ? own : Observer.NONE;
     engine = new Engine(settings, disk, entropy, this, observer, clockUs());

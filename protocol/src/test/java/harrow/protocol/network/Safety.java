@@ -15,8 +15,8 @@ import java.util.function.ToIntFunction;
 
 /**
  * Checks what the nodes of one network tell their clients against the promises that no fault may
- * break: one key, one order, true outcomes, and no send in a view that has ended. It keeps hashes, since some tests fill a node's
- * heap.
+ * break: one key, one order, true outcomes, and no send in a view that has ended. It keeps hashes,
+ * since some tests fill a node's heap.
  */
 public final class Safety {
   /** It is no {@link AssertionError}, so that an open bug's mark never excuses it. */
