@@ -6,7 +6,9 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.SequencedMap;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -21,8 +23,15 @@ final class Follower {
   /** Overflow drops the oldest live copy, which leaves that message to the disk. */
   private static final long MAX_HELD_BYTES = 32 << 20;
 
-  /** With the node's own part, a cursor then fits one sector of a disk. */
-  private static final int MAX_AHEAD_CHARS = 400;
+  /**
+   * It is enough for some 2,000 feeds. Overflow leaves out the oldest, which a later run repeats.
+   */
+  private static final int MAX_AHEAD_CHARS = 64 << 10;
+
+  private static final Comparator<KeptMessage> AS_SENT =
+      Comparator.comparing(KeptMessage::sent)
+          .thenComparing(message -> KeptIds.Id.of(message.id()).number())
+          .thenComparing(KeptMessage::id);
 
   private record Held(KeptMessage message, long sinceNanos, long bytes) {
     Duration left() {
@@ -35,6 +44,11 @@ final class Follower {
   private final Consumer<KeptEvent> listener;
   private final BiConsumer<String, Runnable> unlessOnDisk;
   private final SequencedMap<String, Held> held = new LinkedHashMap<>();
+
+  /** Those of them that the disk may not have, until the node has said. */
+  private final NavigableMap<KeptMessage, Held> doubted =
+      new TreeMap<>(Comparator.comparing(KeptMessage::from).thenComparing(AS_SENT));
+
   private final KeptIds told;
 
   /** Those told ahead of the node's cursor. Our cursors name them, so no later run repeats them. */
@@ -114,7 +128,7 @@ final class Follower {
     switch (event) {
       case KeptEvent.Arrived(KeptMessage message, String cursor) -> onStored(message, cursor);
       case KeptEvent.Expired(String _, List<String> authors, String cursor) -> {
-        releaseUnlessOnDisk(copy -> authors.contains(copy.message.from()));
+        doubt(copy -> authors.contains(copy.message.from()));
         listener.accept(new KeptEvent.Expired(group, authors, moveTo(cursor)));
       }
       case KeptEvent.UpToDate(String _, String cursor) -> {
@@ -142,9 +156,15 @@ final class Follower {
           .toList()
           .forEach(replaced -> drop(replaced.id()));
     }
+    // The disk has passed its author's earlier ones, so they must come now or be out of order.
+    List<Held> passed =
+        doubted.headMap(message, false).reversed().values().stream()
+            .takeWhile(copy -> copy.message.from().equals(message.from()))
+            .toList();
+    passed.reversed().forEach(this::release);
     ahead.remove(message.id());
     String next = moveTo(cursor);
-    if (!told.contains(message.id())) {
+    if (!ended && !told.contains(message.id())) {
       told.add(message.id());
       listener.accept(new KeptEvent.Arrived(message, next));
     }
@@ -153,22 +173,26 @@ final class Follower {
   /** What the node has not written by the time that its author is gone may never be fetched. */
   private void askAfterOrphans() {
     if (upToDate) {
-      releaseUnlessOnDisk(copy -> copy.message.proved() && !present.contains(copy.message.from()));
+      doubt(copy ->
+          doubted.containsKey(copy.message)
+              || (copy.message.proved() && !present.contains(copy.message.from())));
     }
   }
 
-  private void releaseUnlessOnDisk(Predicate<Held> doubtful) {
+  /** While the disk has a backlog to tell, a copy that was released would overtake that. */
+  private void doubt(Predicate<Held> doubtful) {
     for (Held copy : inOrder(doubtful)) {
-      unlessOnDisk.accept(copy.message.id(), () -> release(copy));
+      doubted.put(copy.message, copy);
+      if (upToDate) {
+        unlessOnDisk.accept(copy.message.id(), () -> release(copy));
+      }
     }
   }
 
   private List<Held> inOrder(Predicate<Held> wanted) {
     return held.values().stream()
         .filter(wanted)
-        .sorted(
-            Comparator.comparing((Held copy) -> copy.message.sent())
-                .thenComparing(copy -> KeptIds.Id.of(copy.message.id()).number()))
+        .sorted(Comparator.comparing(Held::message, AS_SENT))
         .toList();
   }
 
@@ -193,6 +217,7 @@ final class Follower {
   private void drop(String id) {
     if (held.remove(id) instanceof Held copy) {
       heldBytes -= copy.bytes;
+      doubted.remove(copy.message);
     }
   }
 

@@ -2,7 +2,10 @@ package harrow.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.File;
+import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -31,15 +34,25 @@ final class KeptConsumer {
     this.node = node;
   }
 
-  /** The main class, jar or source file that this JVM was started with. */
+  /**
+   * The main class, jar or source file that this JVM was started with, and a hash of where that is.
+   * Programs that shared a name would take each other's messages, while a new name only repeats
+   * some.
+   */
   static String programName() {
-    String main =
-        Arrays.stream(System.getProperty("sun.java.command", "").split(" ", -1))
-            .filter(word -> !word.startsWith("jdk.compiler/"))
-            .findFirst()
-            .orElse("");
+    String command = System.getProperty("sun.java.command", "") + " ";
+    String classPath = System.getProperty("java.class.path", "");
+    String file =
+        System.getProperty(
+            "jdk.launcher.sourcefile", command.startsWith(classPath + " ") ? classPath : "");
+    String main = file.isEmpty() ? command.substring(0, command.indexOf(' ')) : file;
+    String code = file.isEmpty() ? System.getProperty("jdk.module.path", classPath) : file;
+    List<String> places =
+        Arrays.stream(code.split(File.pathSeparator, -1))
+            .map(entry -> Path.of(entry).toAbsolutePath().normalize().toString())
+            .toList();
     int start = Math.max(main.lastIndexOf('/') + 1, main.length() - MAX_DEFAULT_CHARS);
-    return "java:" + main.substring(start);
+    return "java:%s@%08x".formatted(main.substring(start), places.hashCode());
   }
 
   ObjectNode joining(ObjectNode request) {

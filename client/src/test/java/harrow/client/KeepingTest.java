@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import harrow.testing.OpenBug;
 import java.io.BufferedReader;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -18,6 +19,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Properties;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -169,6 +171,69 @@ class KeepingTest {
             .formatted(request().get("ref")));
 
     assertThat(told()).containsExactly("b.f.1");
+  }
+
+  @Test
+  void aLiveCopyThatHasExpiredOnTheDiskStillComesBeforeItsAuthorsNext() throws Exception {
+    follow("");
+    say(message("message", 1));
+    say(message("message", 2));
+    answer("'event':'gap','reason':'expired','devices':['b'],'cursor':'e-1'");
+    logged(2);
+    assertThat(told()).containsExactly("b.f.1", "b.f.2");
+  }
+
+  @Test
+  void programsThatDifferHaveDifferentConsumers() {
+    assertThat(
+            List.of(
+                nameOf("/Relief Tools/a.jar", "/Relief Tools/a.jar"),
+                nameOf("/Relief Tools/b.jar", "/Relief Tools/b.jar"),
+                nameOf("/opt/b.jar", "/opt/b.jar"),
+                nameOf("Main", "/opt/a"),
+                nameOf("Main", "/opt/b"),
+                nameOf("Other", "/opt/b")))
+        .doesNotHaveDuplicates();
+    assertThat(nameOf("a.jar --fast", "a.jar")).isEqualTo(nameOf("./a.jar", "./a.jar"));
+  }
+
+  private static String nameOf(String command, String classPath) {
+    Properties before = (Properties) System.getProperties().clone();
+    try {
+      System.setProperty("sun.java.command", command);
+      System.setProperty("java.class.path", classPath);
+      return KeptConsumer.programName();
+    } finally {
+      System.setProperties(before);
+    }
+  }
+
+  @Test
+  @OpenBug(id = "B666", failsWith = "Expecting empty")
+  void aStoredMessageIsNotToldOnceItsNodeTakesNoAcknowledgement() throws Exception {
+    client.keeping().listen("g", events::add);
+    node.shutdownInput();
+    say(message("kept", 1));
+    assertThat(told()).isEmpty();
+  }
+
+  @Test
+  void aCursorNamesWhatWasToldLiveOfManyFeeds() throws Exception {
+    Subscription first = follow("");
+    answer("'event':'keeping_failed','reason':'full'");
+    events.take();
+    String cursor = "";
+    for (int feed = 0; feed < 100; feed++) {
+      say(message("message", 1).replace("b.f.", "b.f" + feed + "."));
+      cursor = ((KeptEvent.Arrived) events.take()).cursor();
+    }
+    first.close();
+    request();
+    follow(cursor);
+    for (int feed = 0; feed < 100; feed++) {
+      answer(fields("logged", 1).replace("b.f.", "b.f" + feed + "."));
+    }
+    assertThat(told()).isEmpty();
   }
 
   @Test

@@ -14,15 +14,15 @@ final class ExitHook {
   private ExitHook() {}
 
   static void install(Client client, List<String> groups) {
-    install(client, groups, () -> {}, () -> {});
+    install(client, groups, () -> {});
   }
 
-  /** The same, with tasks for before the leave and after it. */
-  static void install(Client client, List<String> groups, Runnable before, Runnable after) {
+  /** The same, with a task for after the leave. */
+  static void install(Client client, List<String> groups, Runnable after) {
     Runnable hook =
         () -> {
           try (client) {
-            before.run();
+
             leave(client, groups);
             after.run();
           }

@@ -79,7 +79,6 @@ public final class SubCommand implements Callable<Integer> {
   private final Printer printer = new Printer();
   private final Repeats repeats = new Repeats();
   private final CompletableFuture<Void> done = new CompletableFuture<>();
-  private volatile boolean stopping;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -98,7 +97,7 @@ public final class SubCommand implements Callable<Integer> {
         } else {
           follow(client, bookmark);
         }
-        ExitHook.install(client, groups, () -> stopping = true, printer::abort);
+        ExitHook.install(client, groups, printer::abort);
         for (var joined : groups.stream().map(client::join).toList()) {
           NodeOption.await(joined);
         }
@@ -157,9 +156,9 @@ public final class SubCommand implements Callable<Integer> {
     }
   }
 
-  /** Runs the task once the event is written out. After a signal, the disk's can wait. */
+  /** Runs the task once the event is written out. */
   private void showKept(KeptEvent event, Runnable shown) {
-    if (done.isDone() || (stopping && !(event instanceof KeptEvent.Live))) {
+    if (done.isDone()) {
       return;
     }
     printer.flush();

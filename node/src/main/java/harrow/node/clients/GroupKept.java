@@ -5,6 +5,7 @@ import static harrow.protocol.wire.MalformedException.require;
 import harrow.crypto.Credential;
 import harrow.protocol.api.Belonging;
 import harrow.protocol.api.Event;
+import harrow.protocol.kept.Cursor;
 import harrow.protocol.kept.Digest;
 import harrow.protocol.kept.FeedHeader;
 import harrow.protocol.kept.LivePost;
@@ -97,10 +98,11 @@ final class GroupKept {
 
   void acknowledge(Session session, KeptRequest.Ack ack) {
     wasAsked = true;
-    Had had =
-        acknowledgements.of(ack.consumer() != null ? ack.consumer() : session.consumerIn(group));
-    if (ack.gap() != null) {
-      had.addGap(ack.gap());
+    String consumer = ack.consumer() != null ? ack.consumer() : session.consumerIn(group);
+    Had had = acknowledgements.of(consumer);
+    Inbox own = consumer.equals(session.consumerIn(group)) ? session.inboxes.get(group) : null;
+    if ((own == null ? ack.gap() : own.gapAfter(ack)) instanceof Cursor gap) {
+      had.addGap(gap);
     }
     if (ack.id() instanceof MessageId id) {
       if (session.inboxes.get(group) instanceof Inbox inbox

@@ -25,7 +25,8 @@ final class Inbox extends PageFeed<PostReader.Page<Cursor>> {
   private static final int MAX_UNCHECKED = 16 << 10;
 
   private final Session session;
-  private final Unread unread;
+  private Unread unread;
+  private int counted;
 
   /** The marks of the unacknowledged live copies whose signatures could not be checked. */
   private final SequencedMap<MessageId, Digest> unchecked = new LinkedHashMap<>();
@@ -35,6 +36,14 @@ final class Inbox extends PageFeed<PostReader.Page<Cursor>> {
 
   /** What it was told before that. The store's thread reads this, until a page has come back. */
   private Had handed = new Had();
+
+  /** It is null once some were forgotten, and then no gap counts as had on this connection. */
+  private @Nullable Had unacknowledged = new Had();
+
+  /** The gap that the client has acknowledged last, and the messages that it had yet to by then. */
+  private @Nullable Cursor gap;
+
+  private Had beforeGap = new Had();
 
   private @Nullable Cursor cursor;
   private Event.@Nullable View readIn;
@@ -50,14 +59,22 @@ final class Inbox extends PageFeed<PostReader.Page<Cursor>> {
 
   void onLive(MessageId id) {
     told.add(id);
+    awaitAcknowledgement(id);
   }
 
   void onUncheckedLive(MessageId id, Post post) {
     Digest mark = Had.markOf(id, post);
     told.addMark(mark);
+    awaitAcknowledgement(id);
     unchecked.put(id, mark);
     if (unchecked.size() > MAX_UNCHECKED) {
       unchecked.pollFirstEntry();
+    }
+  }
+
+  private void awaitAcknowledgement(MessageId id) {
+    if (unacknowledged != null) {
+      unacknowledged.add(id);
     }
   }
 
@@ -66,10 +83,35 @@ final class Inbox extends PageFeed<PostReader.Page<Cursor>> {
     return unchecked.remove(id);
   }
 
+  /**
+   * Returns the gap that counts as had from now on, if any. Its cursor also covers earlier messages
+   * that expire later, so it waits until those have been acknowledged.
+   */
+  @Nullable Cursor gapAfter(KeptRequest.Ack ack) {
+    if (unacknowledged == null) {
+      return null;
+    }
+    if (ack.id() instanceof MessageId id) {
+      unacknowledged.remove(id);
+      beforeGap.remove(id);
+    }
+    if (ack.gap() instanceof Cursor next) {
+      gap = Had.later(gap, next);
+      beforeGap = new Had();
+      beforeGap.addAll(unacknowledged);
+    }
+    if (!beforeGap.isEmpty()) {
+      return null;
+    }
+    Cursor due = gap;
+    gap = null;
+    return due;
+  }
+
   /** During a change of view, a message of the old one may still be delivered live. */
   @Override
   List<Session> clients() {
-    boolean wanted = session.hearsKept(group) && equals(session.inboxes.get(group));
+    boolean wanted = session.hearsKept(group) && isInUse();
     return wanted && desk.openView(group) != null ? List.of(session) : List.of();
   }
 
@@ -92,6 +134,7 @@ final class Inbox extends PageFeed<PostReader.Page<Cursor>> {
   boolean onPage(PostReader.Page<Cursor> page) {
     handed = new Had();
     if (!Objects.equals(readIn, desk.openView(group)) || clients().isEmpty()) {
+      keepToBudget();
       return true;
     }
     for (PostReader.Entry entry : page.entries()) {
@@ -100,6 +143,7 @@ final class Inbox extends PageFeed<PostReader.Page<Cursor>> {
           continue;
         }
         told.add(message.id());
+        awaitAcknowledgement(message.id());
       }
       tell(new KeptNotice.Told(entry));
     }
@@ -107,7 +151,35 @@ final class Inbox extends PageFeed<PostReader.Page<Cursor>> {
       tell(new KeptNotice.End(page.next()));
     }
     cursor = page.next();
+    keepToBudget();
     return !page.last();
+  }
+
+  /** Beyond the budget it goes on as if its client had reconnected, which can only repeat. */
+  private void keepToBudget() {
+    int open = unacknowledged == null ? 0 : unacknowledged.size();
+    if (!count(unread.size() + open + beforeGap.size()) || !isInUse()) {
+      unread =
+          new Unread(session.consumerIn(group), cursor == null ? session.resumedIn(group) : cursor);
+      unacknowledged = open > 0 ? null : unacknowledged;
+      beforeGap = new Had();
+      end();
+    }
+  }
+
+  private boolean isInUse() {
+    return session.isConnected() && equals(session.inboxes.get(group));
+  }
+
+  /** Gives its share of the budget back. */
+  void end() {
+    var _ = count(0);
+  }
+
+  private boolean count(int feeds) {
+    boolean fits = desk.pages.inboxes.exchange(counted, feeds);
+    counted = feeds;
+    return fits;
   }
 
   private void tell(KeptNotice.News news) {

@@ -28,6 +28,8 @@ final class Pages {
 
   private record Read<T>(T page, long bytes) {}
 
+  final InboxBudget inboxes = new InboxBudget();
+
   private final StoreDesk desk;
   private final PageMeter meter = new PageMeter();
   private final List<PageFeed<?>> ready = new ArrayList<>();

@@ -97,7 +97,9 @@ public final class Session {
     String group = join.group();
     if (!join.consumer().isEmpty() || !consumerIn(group).isEmpty()) {
       consumers.put(group, join);
-      inboxes.remove(group);
+      if (inboxes.remove(group) instanceof Inbox earlier) {
+        earlier.end();
+      }
     } else if (inboxes.get(group) instanceof Inbox inbox) {
       inbox.onChanged();
     }
@@ -144,5 +146,6 @@ public final class Session {
 
   void disconnect() {
     connected = false;
+    inboxes.values().forEach(Inbox::end);
   }
 }

@@ -21,6 +21,7 @@ import harrow.protocol.store.PostReader;
 import harrow.protocol.store.Unread;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -132,9 +133,50 @@ class ConsumersTest {
     assertThat(gapsOf(consumer("sub"))).hasSize(1);
 
     Client again = consumer("sub");
-    ask(again, new KeptRequest.Ack(GROUP, "", null, null, gapsOf(again).getFirst().cursor()));
+    acknowledgeGap(again);
     pair.runFor(SECOND);
     assertThat(gapsOf(consumer("sub"))).isEmpty();
+  }
+
+  @Test
+  void aGapCountsAsHadOnlyWithAllThatWasToldBeforeIt() {
+    keep(20, "order");
+    keep(1, "ping");
+    pair.runFor(2 * SECOND);
+    acknowledgeGap(consumer("sub"));
+    Client thorough = consumer("chat");
+    acknowledgeGap(thorough);
+    acknowledge(thorough, "order");
+    pair.runFor(9 * SECOND);
+    pair.runFor(9 * SECOND);
+    assertThat(gapsOf(consumer("sub"))).hasSize(1);
+    assertThat(gapsOf(consumer("chat"))).isEmpty();
+  }
+
+  @Test
+  void manyClientsOfManyFeedsTakeBoundedMemoryAndMissNothing() {
+    Had had = new Had();
+    IntStream.range(0, 1000).forEach(feed -> had.add(new MessageId("cy", feed, 1)));
+    disk.write(
+        replicas -> {
+          Unread.acknowledge(replicas.of(GROUP).kept(), "sub", had);
+          return true;
+        },
+        _ -> {});
+    keep(60, "one");
+    long before = heapInUse();
+    List<Client> clients = new ArrayList<>();
+    for (int i = 0; i < 600; i++) {
+      clients.add(consumer("sub"));
+    }
+    assertThat(heapInUse() - before).isLessThan(35 << 20);
+    keep(600, "two");
+    assertThat(clients).allMatch(client -> Collections.frequency(textsOf(client), "two") == 1);
+  }
+
+  private static long heapInUse() {
+    System.gc();
+    return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
   }
 
   @Test
@@ -230,6 +272,10 @@ class ConsumersTest {
     MessageId id = toldTo(client).get(textsOf(client).indexOf(text)).id();
     ask(client, new KeptRequest.Ack(GROUP, "", null, id, null));
     pair.runFor(100 * MS);
+  }
+
+  private static void acknowledgeGap(Client client) {
+    ask(client, new KeptRequest.Ack(GROUP, "", null, null, gapsOf(client).getFirst().cursor()));
   }
 
   private static void ask(Client client, KeptRequest request) {

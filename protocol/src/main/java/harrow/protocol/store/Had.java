@@ -52,6 +52,15 @@ public final class Had {
     }
   }
 
+  public void remove(MessageId id) {
+    if (feeds.get(FeedName.of(id)) instanceof Spans numbers && numbers.contains(id.seq())) {
+      numbers.remove(id.seq());
+      if (numbers.isEmpty()) {
+        feeds.remove(FeedName.of(id));
+      }
+    }
+  }
+
   public void addMark(Digest mark) {
     marks.add(mark);
     if (marks.size() > MAX_MARKS) {
@@ -60,9 +69,13 @@ public final class Had {
   }
 
   public void addGap(Cursor cursor) {
-    if (gap == null || gap.epoch() != cursor.epoch() || gap.arrival() < cursor.arrival()) {
-      gap = cursor;
-    }
+    gap = later(gap, cursor);
+  }
+
+  public static Cursor later(@Nullable Cursor gap, Cursor next) {
+    return gap == null || gap.epoch() != next.epoch() || gap.arrival() < next.arrival()
+        ? next
+        : gap;
   }
 
   public void addAll(Had later) {
@@ -77,6 +90,11 @@ public final class Had {
     MessageId id = message.id();
     return (feeds.get(FeedName.of(id)) instanceof Spans numbers && numbers.contains(id.seq()))
         || (!marks.isEmpty() && marks.contains(markOf(id, message.post())));
+  }
+
+  /** The number of its feeds and marks. */
+  public int size() {
+    return feeds.size() + marks.size();
   }
 
   public boolean isEmpty() {

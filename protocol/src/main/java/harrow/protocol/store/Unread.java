@@ -86,6 +86,11 @@ public final class Unread {
     return page;
   }
 
+  /** See {@link Had#size}. Any thread may ask between pages. */
+  public int size() {
+    return had.size() + own.size() + early.size();
+  }
+
   private void takeEarly(Had.FeedName feed) {
     if (!early.isEmpty() && early.remove(ConsumerNotes.idOf(feed)) instanceof Spans numbers) {
       had.of(feed).addAll(numbers);
