@@ -11,6 +11,7 @@ import harrow.node.clients.Switchboard;
 import harrow.node.store.InlineStore;
 import harrow.node.store.MachineTime;
 import harrow.protocol.Engine;
+import harrow.protocol.Internals;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Effects;
 import harrow.protocol.api.Event;
@@ -169,8 +170,12 @@ final class Machine implements Network.Program {
         : startedUs + Math.min(Math.min(dueUs, drive.dueUs()), NEVER - startedUs);
   }
 
+  private int openSends(String group) {
+    return new Internals((Engine) node.protocol()).openSends(group);
+  }
+
   private Effects effects(Switchboard.Listeners listeners) {
-    Consumer<Event> events = world.network.safety.watch().andThen(listeners);
+    Consumer<Event> events = world.network.safety.watch(this::openSends).andThen(listeners);
     return new Effects() {
       @Override
       public void transmit(Address to, byte[] datagram, int length) {
