@@ -4,7 +4,7 @@
 
 **Cause.** The group's clock was saved only with writes, lost the time for which the machine was off, and leapt to the wall clock at a start but never while running.
 
-**Fix.** It is saved whenever it or the wall clock jumps. A restart goes on from it. After a reboot the wall clock supplies the time off, unless that is over a year, or the wall clock was over a day behind and has caught up. A running node follows its wall clock only while nobody is missing. A clock that is set forward by under a day while its machine is off puts that node ahead by as much, until it meets the others.
+**Fix.** It is saved whenever it or the wall clock jumps. A restart goes on from it. After a reboot the wall clock supplies the time off, unless that is over a year, or the wall clock was behind and has caught up. A running node follows its wall clock only while nobody is missing. A machine that is off for longer than the fast clock was ahead still falls behind (B430).
 
 **Test.** `StampsTest.aFastClockThatCameBySpoilsNoLaterOrderAcrossARestartOrAReboot` and `norDoesARestartAfterTheClocksWereSetRight`.
 

@@ -4,7 +4,7 @@
 
 **Cause.** Its time was below that of a message which its disk had lost.
 
-**Fix.** When the author fetches that message, it signs the new one again with a later time, for the same recipients and the time left. It does so if no other disk has the new one, and it was sent in this run or later by the wall clock. The copy has a new id, so a client may be told the text twice.
+**Fix.** When the author fetches that message, it signs the new one again with a later time, for the same recipients and the time left. It does so only if the new one was sent in this run. The copy has a new id, so a client may be told the text twice.
 
 **Test.** `KeyedTest.oneFromAnEmptiedDiskWithASlowClockStillReplacesTheLast`.
 

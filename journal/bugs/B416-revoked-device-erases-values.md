@@ -4,7 +4,7 @@
 
 **Cause.** That member signed clearings with the false values' times, which beat the honest ones.
 
-**Fix.** Such a clearing names the revoked device, and each author notes since when it has known of a revocation. If the clearing is later, the author signs its value again just after it. Until that author meets the others the key is empty there. What was overwritten before its author knew is still cleared.
+**Fix.** Such a clearing names the revoked device, and each author notes since when it has known of a revocation. If it put the value after that, it signs it again just after the clearing, with its first time. The author of a later value does the same in turn. Until that author meets the others the key is empty there. What was overwritten before its author knew is still cleared.
 
 **Test.** `RevokedAuthorTest.whatItWritesAfterTheRevocationCostsANodeThatKnewNoValue`.
 

@@ -151,15 +151,14 @@ final class SqlitePosts implements PostStorage {
   }
 
   @Override
-  public List<Long> timesIn(long feed, long afterUs, long upToUs, int limit) {
-    return database.list(
-        "SELECT time_us FROM posts INDEXED BY posts_by_time WHERE grp = ? AND time_us > ? AND time_us <= ? AND feed = ? ORDER BY time_us LIMIT ?",
-        row -> row.getLong(1),
+  public void between(long feed, long afterUs, long upToUs, Predicate<Row> take) {
+    scan(
+        "posts_by_time WHERE grp = ? AND time_us > ? AND time_us <= ? AND feed = ? ORDER BY time_us",
+        take,
         group,
         afterUs,
         upToUs,
-        feed,
-        limit);
+        feed);
   }
 
   @Override

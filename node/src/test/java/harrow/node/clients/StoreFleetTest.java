@@ -13,6 +13,7 @@ import harrow.protocol.api.Event;
 import harrow.protocol.api.Payload;
 import harrow.protocol.store.Draft;
 import harrow.protocol.store.PostReader;
+import harrow.testing.OpenBug;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -74,6 +75,10 @@ class StoreFleetTest {
     keep(clients.get(3), "next", DAY_S);
     pass(70);
     assertThat(followed(4)).containsExactly("next");
+    assertThat(newcomer.heard)
+        .contains(
+            new Notice.FromStore(
+                GROUP, new StoreNotice.WatchFailed("another member's disk is not answering")));
     assertThat(isCaughtUp(newcomer)).as("without what the hung disks hold").isFalse();
     disk(0).hangs = false;
     disk(1).hangs = false;
@@ -198,6 +203,23 @@ class StoreFleetTest {
     assertThat(followed(nodes.indexOf(net.bo))).containsExactly("order", "next");
     assertThat(net.bo.stores().getFirst().valueBytes()).isZero();
     assertThat(author.awaitMembers(1)).isEqualTo(alone);
+  }
+
+  @Test
+  @OpenBug(id = "B431", failsWith = "the later stamp")
+  void sidesThatHaveMetAgreeOnTheTimeEvenIfNobodyHadStoredAnything() {
+    List<Client> clients = join(0, 1);
+    disk(0).replicas.transact(() -> disk(0).replicas.of(GROUP).onSeen(net.nowUs + 600 * SECOND));
+    pass(15);
+    goAway(0, clients.getLast(), 1);
+    long earlierUs = stampUs(0);
+    pass(10);
+    assertThat(stampUs(1)).as("the later stamp").isGreaterThan(earlierUs);
+  }
+
+  private long stampUs(int rank) {
+    Draft draft = new Draft("k", new Payload(new byte[1], false), false, 60);
+    return disk(rank).replicas.of(GROUP).put(draft, 0).record().stamp().timeUs();
   }
 
   private InlineStore disk(int rank) {

@@ -9,6 +9,8 @@ import harrow.protocol.api.Priority;
 import harrow.protocol.kept.Body;
 import harrow.protocol.kept.LivePost;
 import harrow.protocol.store.PostReader;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -102,5 +104,18 @@ class AuthorOrderTest extends KeptCamp {
     camp.link(ana, bo);
     camp.settle();
     assertThat(held(bo)).isEmpty();
+  }
+
+  @Test
+  void itDoesNotWaitForAnAuthorThatCannotReadItsDisk() throws IOException {
+    send(ana, "here", HOUR_S, "position");
+    deliver(ana, send(ana, "there", HOUR_S, "position"), bo);
+    ana.kill();
+    Files.write(ana.file(), new byte[4096]);
+    ana.start();
+    meet(List.of(ana, bo, cy), List.of());
+    camp.link(ana, bo, cy);
+    camp.runFor(30 * SECOND);
+    assertThat(told(cy)).containsExactly("there");
   }
 }

@@ -226,6 +226,10 @@ final class Camp implements AutoCloseable {
 
     @Override
     public void commit() {
+      if (!disk.database.isWriting()) {
+        disk.commit();
+        return;
+      }
       long fingerprint = disk.of(GROUP).fingerprint(RecordKind.VALUE.range());
       if (full.getAsBoolean() && fingerprint != committed[0]) {
         throw new StorageFailure("the disk is full", null);

@@ -18,6 +18,8 @@ import harrow.protocol.store.Receipts;
 import harrow.protocol.store.RecentlyLive;
 import harrow.protocol.store.Replica;
 import harrow.protocol.store.Unread;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -174,5 +176,14 @@ abstract class KeptCamp {
     device.kill();
     var revoked = Map.of(device.identity.name(), device.identity.credential().generation());
     List.of(informed).forEach(node -> node.replicas.transact(() -> node.replicas.revoke(revoked)));
+  }
+
+  /** It starts again on an empty disk, with its clock so far off. */
+  void empty(Node node, long wallErrorUs) throws IOException {
+    node.kill();
+    Files.move(node.home, node.home.resolveSibling("lost"));
+    node.wallErrorUs = wallErrorUs;
+    node.reboot();
+    meet(List.of(ana, bo, cy), List.of());
   }
 }

@@ -29,11 +29,7 @@ class KeyedTest extends KeptCamp {
   @Test
   void oneFromAnEmptiedDiskWithASlowClockStillReplacesTheLast() throws IOException {
     deliver(ana, send(ana, "old", HOUR_S, KEY), bo);
-    ana.kill();
-    Files.move(ana.home, ana.home.resolveSibling("lost"));
-    ana.wallErrorUs = -600 * SECOND;
-    ana.reboot();
-    meet(List.of(ana, bo, cy), List.of());
+    empty(ana, -600 * SECOND);
     send(ana, "new", HOUR_S, KEY);
     camp.link(ana, bo, cy);
     camp.settle();
@@ -80,5 +76,54 @@ class KeyedTest extends KeptCamp {
       camp.settle();
     }
     assertThat(held(ana)).containsExactly("0", "1", "2", "3");
+  }
+
+  @Test
+  void oneFromAnEmptiedDiskIsNotBuriedByAnOlderTombstone() throws IOException {
+    send(ana, "old", HOUR_S, KEY);
+    send(ana, "withdrawn", 2, KEY);
+    camp.link(ana, bo);
+    camp.settle();
+    empty(ana, -600 * SECOND);
+    send(ana, "new", HOUR_S, KEY);
+    camp.link(ana, bo, cy);
+    camp.settle();
+
+    assertThat(List.of(held(ana), held(bo))).containsOnly(List.of("new"));
+  }
+
+  @Test
+  void aRestoredDiskDoesNotSayAgainWhatWasReplacedAfterItsBackup() throws IOException {
+    ana.wallErrorUs = 600 * SECOND;
+    send(ana, "old", HOUR_S, KEY);
+    ana.wallErrorUs = 0;
+    replaceAndRestore(HOUR_S);
+    assertThat(List.of(held(ana), held(bo))).containsOnly(List.of("new"));
+  }
+
+  @Test
+  void norDoesThatHoldUpItsLaterMessages() throws IOException {
+    send(ana, "old", HOUR_S, KEY);
+    replaceAndRestore(2);
+    send(ana, "order");
+    camp.link(bo, cy);
+    camp.runFor(30 * SECOND);
+    assertThat(told(cy)).contains("order").doesNotContain("old");
+  }
+
+  private void replaceAndRestore(int keepS) throws IOException {
+    ana.kill();
+    byte[] backup = Files.readAllBytes(ana.file());
+    ana.start();
+    meet(List.of(ana, bo, cy), List.of());
+    send(ana, "new", keepS, KEY);
+    camp.link(ana, bo);
+    camp.settle();
+    ana.kill();
+    Files.write(ana.file(), backup);
+    ana.start();
+    meet(List.of(ana, bo, cy), List.of());
+    camp.link(ana, bo);
+    camp.settle();
   }
 }

@@ -35,8 +35,10 @@ class ManyHolesTest extends KeptCamp {
    */
   @Test
   void aStoreOfFormat2FetchesWhatItFalselyClaimedAndItsReceiptsAreVoid() throws IOException {
+    // The same seed makes the same messages as those in the files.
+    LivePost expired = everyOtherReachesBo(12, i -> i < 10 ? 24 * HOUR_S : 60).getLast();
     for (Node node : List.of(ana, bo)) {
-      node.put("makes", "the file");
+
       node.kill();
       String name = "format-2-" + node.identity.name() + ".db.gz";
       try (InputStream in = new GZIPInputStream(getClass().getResourceAsStream(name))) {
@@ -46,6 +48,8 @@ class ManyHolesTest extends KeptCamp {
     }
     meet(List.of(ana, bo, cy), List.of());
     MessageId lost = ((PostReader.Message) after(ana, null).entries().get(2)).id();
+    assertThat(expired.header().nonce()).isEqualTo(lost.nonce());
+    deliver(ana, expired, bo);
     assertThat(held(bo)).containsExactly("0", "1", "3", "5", "7", "9");
     assertThat(bo.values()).containsEntry("road", "open");
     assertThat(tally(ana, lost).stored()).containsExactly("ana");

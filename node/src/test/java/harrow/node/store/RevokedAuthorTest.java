@@ -143,4 +143,27 @@ class RevokedAuthorTest {
 
     assertThat(List.of(hq.values(), convoy.values())).containsOnly(Map.of("road", "closed"));
   }
+
+  @Test
+  void aValueThatIsSignedAgainStillLosesToALaterHonestOne() {
+    Node hq = camp.node("hq");
+    Node post = camp.node("post");
+    Node convoy = camp.node("convoy");
+    Node thief = camp.node("thief");
+    revoke(thief, hq, post);
+    thief.start();
+    for (Node writer : List.of(hq, post, thief)) {
+      writer.put("road", writer.identity.name());
+      camp.settle();
+    }
+    camp.link(thief, convoy);
+    camp.settle();
+    revoke(thief, convoy);
+    camp.link(convoy, hq);
+    camp.settle();
+    camp.link(hq, post);
+    camp.settle();
+
+    assertThat(List.of(hq.values(), post.values())).containsOnly(Map.of("road", "post"));
+  }
 }

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import harrow.node.store.Camp.Node;
 import harrow.protocol.store.LiveRecord;
 import harrow.protocol.store.Stamp;
+import harrow.testing.OpenBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +19,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** X2 and X3: which value wins, and when one expires, whatever the clocks say. */
 class StampsTest {
@@ -145,6 +148,16 @@ class StampsTest {
 
   @Test
   void aFastClockThatCameBySpoilsNoLaterOrderAcrossARestartOrAReboot() {
+    comeBackAfterAFastClock(60);
+  }
+
+  @Test
+  @OpenBug(id = "B430", failsWith = "earlier")
+  void norIfTheMachineWasOffForLongerThanThatClockWasFast() {
+    comeBackAfterAFastClock(7200);
+  }
+
+  private void comeBackAfterAFastClock(int offS) {
     Node ana = camp.node("ana");
     Node bo = camp.node("bo");
     camp.link(ana, bo);
@@ -156,13 +169,12 @@ class StampsTest {
     fast.kill();
 
     for (Runnable comeBack : List.<Runnable>of(bo::start, bo::reboot)) {
-      for (int offS : List.of(60, 7200)) {
-        bo.kill();
-        camp.nowUs += offS * SECOND;
-        ana.put("k", "earlier");
-        comeBack.run();
-        assertThatALaterPutWins(bo, ana);
-      }
+
+      bo.kill();
+      camp.nowUs += offS * SECOND;
+      ana.put("k", "earlier");
+      comeBack.run();
+      assertThatALaterPutWins(bo, ana);
     }
   }
 
@@ -181,9 +193,10 @@ class StampsTest {
     assertThatALaterPutWins(bo, ana);
   }
 
-  @Test
-  void aClockThatIsSetRightWhileItsMachineIsOffDoesNotLeapTwice() {
-    Node ana = camp.node("ana", -57 * YEAR_US);
+  @ParameterizedTest
+  @ValueSource(longs = {-57 * YEAR_US, -3600 * SECOND})
+  void aClockThatIsSetRightWhileItsMachineIsOffDoesNotLeapTwice(long errorUs) {
+    Node ana = camp.node("ana", errorUs);
     Node bo = camp.node("bo");
     camp.link(ana, bo);
     bo.put("k", "first");

@@ -254,6 +254,11 @@ final class Exchange {
     return gatheredHere(true) == Gathered.RECORDS && hasPulledAll();
   }
 
+  /** Whether all that this node lacks is what lies on other members' disks that hang. */
+  boolean awaitsOnlyHungDisks() {
+    return gathered != Gathered.RECORDS && gatheredHere(true) == Gathered.RECORDS;
+  }
+
   boolean hasPulledAll() {
     return isMember() && partners.stream().allMatch(Partner::hasNoMoreToGive);
   }

@@ -22,6 +22,8 @@ final class Feed {
   /** It takes this many numbers to make one range more than the store's format 2 could hold. */
   private static final int LEAST_INVENTED = 2 * Spans.MAX_SPANS + 1;
 
+  private static final int RECOUNTED = 2;
+
   final FeedHeader header;
   final Credential author;
   final Digest id;
@@ -71,6 +73,9 @@ final class Feed {
   /** Whether it was read from a note of the store's format 2. */
   boolean isOfFormat2;
 
+  /** Whether the upgrade from that format made it forget what it had had and no longer held. */
+  boolean isRecounted;
+
   /** Whether {@link #unshared} has been in doubt in this run, as after a recipient has left. */
   boolean mayLackHolders;
 
@@ -106,6 +111,11 @@ final class Feed {
   long position() {
     return (isFile() ? Feeds.FILES : Feeds.MESSAGES).from()
         + (id.high() >>> (Long.SIZE - RecordKind.POSITION_BITS));
+  }
+
+  /** Only a message of this very run is sure to be later than whatever its author's disk lacks. */
+  boolean mayBeReissued() {
+    return isOfThisRun && !isReissue && header.kind() == FeedHeader.Kind.KEYED;
   }
 
   boolean isFile() {
@@ -169,7 +179,7 @@ final class Feed {
         .number(lostUnreadArrival)
         .id(activeUs + epochUs)
         .flag(draft)
-        .flag(true)
+        .number(isRecounted ? RECOUNTED : 1)
         .toBytes();
   }
 
@@ -190,6 +200,7 @@ final class Feed {
     feed.activeUs = in.id() - epochUs;
     feed.draft = in.flag();
     feed.isOfFormat2 = in.remaining() == 0;
+    feed.isRecounted = in.skips(RECOUNTED);
     return feed;
   }
 }

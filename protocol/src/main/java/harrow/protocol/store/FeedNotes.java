@@ -37,6 +37,7 @@ final class FeedNotes {
     }
     if (feed != null && feed.isOfFormat2 && Feed.mayBeInvented(feed.had)) {
       forgetUpTo(feed, Spans.MAX_SEQ);
+      feed.isRecounted = true;
     }
     return feed;
   }

@@ -92,8 +92,13 @@ public final class Kept {
     }
 
     @Override
-    public Listing answer(Listing.Question question) {
-      return Listing.of(posts(), context.identity().name(), question, hasCaughtUp);
+    public @Nullable Listing answer(Listing.Question question) {
+      try {
+        return Listing.of(posts(), context.identity().name(), question, hasCaughtUp);
+      } catch (StorageFailure _) {
+        // The asker must hear of it, and a failed transaction would say nothing.
+        return null;
+      }
     }
   }
 

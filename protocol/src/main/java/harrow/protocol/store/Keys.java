@@ -34,6 +34,10 @@ final class Keys {
     return succession == 0 ? post.timeUs() > other.post().timeUs() : succession > 0;
   }
 
+  static boolean isTombstone(Content content) {
+    return content.kind() == RecordKind.CLAIM && content.claimant().isEmpty();
+  }
+
   /** Whether a tombstone shows that it has been replaced. */
   boolean isBuried(Feed feed, Post post) {
     return !of(feed, post).isEmpty()
@@ -67,7 +71,7 @@ final class Keys {
     return records.get(RecordKind.CLAIM, nameOf(author, post)) instanceof Held held
             && held.author().name().equals(author.name())
             && held.author().block() == author.block()
-            && held.record().content().claimant().isEmpty()
+            && isTombstone(held.record().content())
         ? held
         : null;
   }

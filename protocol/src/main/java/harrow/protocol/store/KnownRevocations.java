@@ -6,12 +6,15 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Since when, by the group's clock, this node has known of each revocation (X1). What a device
- * wrote after that is surely not its owner's last word, and must not cost this node a value.
+ * Since when, by the group's clock, this node has known of each revocation (X1). A value that it
+ * has put since then must not be lost to that device.
  */
 final class KnownRevocations {
   /** With a device's name, it is the claimant of a clearing that stands for that device's value. */
   private static final String MARK = "revoked ";
+
+  /** The claimant of a value that has been signed again. The time of its claim is its first. */
+  static final String RESTORED = MARK + "/restored";
 
   private final Records records;
   private Map<String, Integer> noted = Map.of();
@@ -25,7 +28,7 @@ final class KnownRevocations {
   }
 
   @SuppressWarnings("ReferenceEquality") // It can be long, and is replaced when it changes.
-  boolean areNoted() {
+  private boolean areNoted() {
     return records.authors.revoked() == noted || records.authors.revoked().isEmpty();
   }
 
@@ -41,15 +44,28 @@ final class KnownRevocations {
     }
   }
 
-  /** Whether it clears a key for what a device wrote when this node knew it to be revoked. */
-  boolean cameBefore(Content clearing) {
+  /** Whether this node's own value should stand, although the other has the higher stamp. */
+  boolean outranks(Content own, Content other) {
+    if (isForRevoked(own)) {
+      return false;
+    }
+    if (other.claimant().equals(RESTORED)) {
+      return firstTimeUs(own) > firstTimeUs(other);
+    }
+    return isForRevoked(other)
+        && records.shelf.note(NoteKinds.REVOCATION, idOf(other.claimant().substring(MARK.length())))
+            instanceof byte[] note
+        && new Reader(note).id() < firstTimeUs(own);
+  }
+
+  static long firstTimeUs(Content value) {
+    return value.claimant().equals(RESTORED) ? value.claimedUs() : value.timeUs();
+  }
+
+  private static boolean isForRevoked(Content clearing) {
     return clearing.draft().clear()
         && clearing.claimedUs() == 0
-        && clearing.claimant().startsWith(MARK)
-        && records.shelf.note(
-                NoteKinds.REVOCATION, idOf(clearing.claimant().substring(MARK.length())))
-            instanceof byte[] note
-        && new Reader(note).id() < clearing.timeUs();
+        && clearing.claimant().startsWith(MARK);
   }
 
   private long idOf(String device) {

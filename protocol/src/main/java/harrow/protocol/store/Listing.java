@@ -34,15 +34,29 @@ record Listing(long afterUs, long upToUs, boolean whole, NavigableSet<Long> time
           && feed.latestUs > asked.afterUs
           && posts.feeds.mayGive(feed, asked.asker)) {
         long afterUs = Math.max(asked.afterUs, feed.header.baseUs() - 1);
-        times.addAll(
-            posts.rows.timesIn(
-                feed.key(), afterUs, Math.min(upToUs, feed.latestUs), MAX_TIMES + 1));
+        int most = times.size() + MAX_TIMES;
+        posts.rows.between(
+            feed.key(),
+            afterUs,
+            Math.min(upToUs, feed.latestUs),
+            row -> {
+              if (willCome(posts, HeldPost.of(feed, row))) {
+                times.add(row.timeUs());
+              }
+              return times.size() <= most;
+            });
       }
       while (times.size() > MAX_TIMES) {
         upToUs = times.removeLast() - 1;
       }
     }
     return new Listing(asked.afterUs, upToUs, whole, times);
+  }
+
+  private static boolean willCome(Posts posts, HeldPost held) {
+    return (held.leftUs(posts.records.nowUs()) > 0
+            || held.feed().inFlight.contains(held.post().seq()))
+        && !posts.keys.isBuried(held.feed(), held.post());
   }
 
   boolean covers(long fromUs, long toUs) {

@@ -56,8 +56,8 @@ public interface PostStorage {
   /** All but files' parts, by time and then by feed. */
   void byTime(long afterUs, long afterFeed, Predicate<Row> take);
 
-  /** The first times of a feed's rows that are after the one, and up to the other. */
-  List<Long> timesIn(long feed, long afterUs, long upToUs, int limit);
+  /** By time, a feed's rows that are after the one and up to the other. */
+  void between(long feed, long afterUs, long upToUs, Predicate<Row> take);
 
   /** An author's waiting messages, by time. */
   void waiting(String author, Predicate<Row> take);

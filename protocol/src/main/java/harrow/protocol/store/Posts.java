@@ -41,7 +41,9 @@ final class Posts {
   private final Map<Feed, Long> bereft = new LinkedHashMap<>();
 
   /** This node's own keyed messages that must be stamped again, before this transaction ends. */
-  private final List<HeldPost> outdone = new ArrayList<>();
+  private final Map<String, HeldPost> outdone = new LinkedHashMap<>();
+
+  private boolean hasFetchedOwnTombstone;
 
   private long dueUs;
   private long sweepUs;
@@ -94,7 +96,15 @@ final class Posts {
       context.warn().accept("kept messages of " + feed.author.name() + " are not taken: " + reason);
       return false;
     }
-    add(feed, post, leftUs, late, unread);
+    if (feed.isRecounted
+        && post.seq() <= feed.expiredSeq
+        && post.timeUs() + post.body().keepS() * SECOND < records.timeAfter(null)) {
+      // It has most likely been here and expired, and its holder was switched off meanwhile.
+      feed.had.add(post.seq());
+      feeds.touch(feed);
+    } else {
+      add(feed, post, leftUs, late, unread);
+    }
     return true;
   }
 
@@ -144,12 +154,9 @@ final class Posts {
       if (!Keys.beats(feed.author, post, other)) {
         return false;
       }
-      if (its.unshared.contains(row.seq())
-          && !its.isReissue
-          && (its.isOfThisRun || other.post().sentUs() > post.sentUs())) {
+      if (its.mayBeReissued() && its.author.block() == feed.author.block()) {
         // This node sent it later, from a disk that had lost the other, and stamped it too low.
-        outdone.removeIf(each -> each.feed().equals(its) && each.post().seq() == row.seq());
-        outdone.add(other);
+        outdone.put(post.body().key(), other);
         return false;
       }
     }
@@ -164,8 +171,33 @@ final class Posts {
     return any;
   }
 
+  void onFetchedTombstone(Credential author) {
+    hasFetchedOwnTombstone |= author.name().equals(context.identity().name());
+  }
+
   List<HeldPost> takeOutdone() {
-    List<HeldPost> taken = List.copyOf(outdone);
+    for (Feed feed :
+        hasFetchedOwnTombstone ? feeds.of(context.identity().name()) : List.<Feed>of()) {
+      if (feed.mayBeReissued()) {
+        rows.inFeed(
+            feed.key(),
+            1,
+            Long.MAX_VALUE,
+            row -> {
+              HeldPost held = HeldPost.of(feed, row);
+              if (keys.isBuried(feed, held.post())) {
+                outdone.put(held.post().body().key(), held);
+              }
+              return true;
+            });
+      }
+    }
+    hasFetchedOwnTombstone = false;
+    // A client may have replaced one since.
+    List<HeldPost> taken =
+        outdone.values().stream()
+            .filter(each -> find(each.feed(), each.post().seq()) != null)
+            .toList();
     outdone.clear();
     return taken;
   }

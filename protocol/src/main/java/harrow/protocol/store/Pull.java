@@ -294,6 +294,9 @@ final class Pull {
     resumeAt = Math.max(resumeAt, position + 1);
     if (records.authors.vouchFor(author, records.group, record)) {
       noteGain(records.merge(new Held(record, author, bornUs)));
+      if (Keys.isTombstone(record.content())) {
+        kept.posts().onFetchedTombstone(author);
+      }
     }
   }
 

@@ -43,10 +43,11 @@ final class ReceiptPolls {
   interface Client {
     void onReceipt(Digest feed, long askedSeq, Receipt receipt);
 
-    /** It is null if the author, or a member on the way, is of a build that knows none. */
+    /** It is null if the author cannot read its disk, or an older build was on the way. */
     void onListing(Digest feed, @Nullable Listing listing);
 
-    Listing answer(Listing.Question question);
+    /** It is null if the disk cannot be read. */
+    @Nullable Listing answer(Listing.Question question);
   }
 
   /** It came from no neighbour if it is this node's own. */
@@ -178,8 +179,10 @@ final class ReceiptPolls {
     if (isAsked(me.name(), members, places)) {
       places.clear(members.indexOf(me.name()));
       if (poll.question != null) {
-        Writer out = new Writer(128).id(id).u8(LISTING);
-        client.answer(poll.question).write(out);
+        Writer out = new Writer(128).id(id);
+        if (client.answer(poll.question) instanceof Listing listing) {
+          listing.write(out.u8(LISTING));
+        }
         from.send(Piece.Topic.ANSWER, 0, out.toBytes());
       } else {
         unanswered.put(id, poll);

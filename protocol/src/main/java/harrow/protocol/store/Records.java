@@ -57,14 +57,6 @@ final class Records {
     return context.storage().nowUs();
   }
 
-  /** Saves what a later run will need, though no record has changed. Returns when to look again. */
-  long keepNotes() {
-    if (!revocations.areNoted() && shelf.authors().stream().anyMatch(this::isSelf)) {
-      revocations.note();
-    }
-    return savedClock.saveAnyJump();
-  }
-
   private boolean isSelf(Credential author) {
     return author.name().equals(context.identity().name());
   }
@@ -143,7 +135,7 @@ final class Records {
     }
     if (replaced != null
         && isSelf(replaced.author())
-        && revocations.cameBefore(held.record().content())
+        && revocations.outranks(replaced.record().content(), held.record().content())
         && restored(replaced, held) instanceof Held again) {
       cleared = true;
       store(slot, again);
@@ -169,21 +161,26 @@ final class Records {
     return true;
   }
 
-  /** This node's own value once more, just after that clearing, unless nothing is left of it. */
-  private @Nullable Held restored(Held own, Held clearing) {
+  /** This node's own value once more, just after the other. One that has expired is a clearing. */
+  private @Nullable Held restored(Held own, Held other) {
     Content was = own.record().content();
     Draft draft = was.draft();
-    long timeUs = clearing.record().stamp().timeUs();
-    if (draft.clear()
-        || own.record().erased()
-        || own.dueUs() <= nowUs()
-        || !clock.canSucceed(timeUs)
-        || authors.isRevoked(context.identity().credential())) {
+    long timeUs = other.record().stamp().timeUs();
+    if (!clock.canSucceed(timeUs) || authors.isRevoked(context.identity().credential())) {
       return null;
     }
     long leftS = draft.expires() ? Math.ceilDiv(own.dueUs() - nowUs(), SECOND) : Draft.FOR_EVER;
-    Draft rest = new Draft(draft.key(), draft.payload(), false, leftS);
-    return sign(new Content(was.kind(), timeUs + 1, rest, was.claimant(), was.claimedUs()));
+    Draft rest =
+        own.record().erased() || own.dueUs() <= nowUs()
+            ? new Draft(draft.key(), NOTHING, true, Draft.FOR_EVER)
+            : new Draft(draft.key(), draft.payload(), draft.clear(), leftS);
+    return sign(
+        new Content(
+            was.kind(),
+            timeUs + 1,
+            rest,
+            KnownRevocations.RESTORED,
+            KnownRevocations.firstTimeUs(was)));
   }
 
   private void store(Slot slot, Held held) {

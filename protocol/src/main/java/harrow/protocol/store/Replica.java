@@ -64,6 +64,7 @@ public final class Replica {
   private long retryUs = NEVER;
   private boolean overflowChanged;
   private boolean recovered;
+  private boolean awaitsHungDisk;
   private long restUs;
   private long restUntilUs;
   private long sweepUs;
@@ -205,7 +206,7 @@ public final class Replica {
         page.end,
         page.bytes < maxBytes,
         reported == Gathered.RECORDS && !records.shelf.hasDamaged(),
-        trouble());
+        trouble() == null && awaitsHungDisk ? "another member's disk is not answering" : trouble());
   }
 
   long asksTo(String device) {
@@ -249,7 +250,7 @@ public final class Replica {
       nextUs = nowUs;
     }
     nextUs = Math.min(nextUs, reviewOverflow(nowUs));
-    nextUs = Math.min(nextUs, records.keepNotes());
+    nextUs = Math.min(nextUs, records.savedClock.saveAnyJump());
     if (records.shelf.removeDamaged()) {
       exchange.onDamage();
       nextUs = nowUs;
@@ -292,6 +293,10 @@ public final class Replica {
   /** All that was done since the last commit is on the disk. */
   void onCommit() {
     kept.onCommit();
+    if (awaitsHungDisk != exchange.awaitsOnlyHungDisks()) {
+      awaitsHungDisk = !awaitsHungDisk;
+      context.outputs().changed(records.group);
+    }
     if (overflowChanged) {
       overflowChanged = false;
       context.outputs().failing(records.group, trouble());

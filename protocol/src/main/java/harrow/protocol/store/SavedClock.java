@@ -15,8 +15,7 @@ final class SavedClock {
   /** Nothing says that the wall clock has been set, so an idle group looks this often. */
   private static final long LOOK_US = 600 * SECOND;
 
-  private static final long DAY_US = 24 * 3600 * SECOND;
-  private static final long YEAR_US = 365 * DAY_US;
+  private static final long YEAR_US = 365 * 24 * 3600 * SECOND;
 
   private final HybridClock clock;
   private final Storage storage;
@@ -61,7 +60,7 @@ final class SavedClock {
   private long afterBoot(long thenUs) {
     long wallUs = storage.wallUs();
     long offUs = wallUs + aheadOfWallUs - thenUs;
-    boolean wasSet = offUs > YEAR_US || (aheadOfWallUs > DAY_US && wallUs >= thenUs);
+    boolean wasSet = offUs > YEAR_US || (aheadOfWallUs > 0 && wallUs >= thenUs);
     return wasSet ? wallUs : thenUs + offUs;
   }
 
