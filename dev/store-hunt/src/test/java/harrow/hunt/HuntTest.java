@@ -2,6 +2,7 @@ package harrow.hunt;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harrow.testing.OpenBug;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -19,6 +20,17 @@ class HuntTest {
   void everyPromiseIsKept(long seed) {
     assertThat(Run.of(Plan.of(seed)).findings().stream().limit(20))
         .as("dev/store-hunt/hunt show %d", seed)
+        .isEmpty();
+  }
+
+  /** In each of these, two disks are still full or failing at the end. */
+  @Test
+  @OpenBug(id = "B669", failsWith = "NO_GAP|NO_CAUGHT_UP")
+  void twoFailingDisksHoldUpNoOtherMember() {
+    assertThat(
+            LongStream.of(31, 209)
+                .mapToObj(seed -> Run.of(Plan.of(seed)).rules())
+                .flatMap(List::stream))
         .isEmpty();
   }
 
