@@ -171,6 +171,17 @@ final class SqlitePosts implements PostStorage {
   }
 
   @Override
+  public long firstDueUsOfWaiting(String author) {
+    return database
+        .number(
+            "SELECT due_us FROM posts INDEXED BY posts_waiting WHERE grp = ? AND waits_for = ? ORDER BY due_us LIMIT 1",
+            group,
+            idOf(author, ""))
+        .map(dueUs -> dueUs - epochUs())
+        .orElse(NEVER);
+  }
+
+  @Override
   public List<Long> feedsWithWaiting() {
     return database.list(
         "SELECT DISTINCT feed FROM posts INDEXED BY posts_waiting WHERE grp = ? AND waits_for IS NOT NULL",

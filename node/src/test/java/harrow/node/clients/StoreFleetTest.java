@@ -222,6 +222,20 @@ class StoreFleetTest {
     return disk(rank).replicas.of(GROUP).put(draft, 0).record().stamp().timeUs();
   }
 
+  @Test
+  void whatWaitsBehindAHoleOutsideTheViewStillExpires() {
+    List<Client> clients = List.of(net.join(net.ana), net.join(net.bo));
+    pass(6);
+    clients.getLast().leave();
+    clients.getFirst().awaitMembers(1);
+    keep(clients.getFirst(), "brief", 1);
+    keep(clients.getFirst(), "order", 20);
+    pass(15);
+    assertThat(net.bo.stores().getFirst().keptMessages()).isOne();
+    pass(10);
+    assertThat(net.bo.stores().getFirst().keptMessages()).isZero();
+  }
+
   private InlineStore disk(int rank) {
     return disks.get(nodes.get(rank));
   }

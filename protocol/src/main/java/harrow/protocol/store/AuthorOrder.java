@@ -198,16 +198,19 @@ final class AuthorOrder {
       wait.wasPresent = present;
       wait.sinceView = reach.view();
     }
+    // Outside the view there is nobody to ask, so there the wait ends just before an expiry (H10).
+    long endUs = reach.outsiders.isFetching() ? rows.firstDueUsOfWaiting(author) - SECOND : NEVER;
     boolean hasAll =
-        reach.hasAllOf(author, wait.sinceView)
-            && (present || author.equals(self) || reach.isSteady());
+        nowUs >= endUs
+            || (reach.hasAllOf(author, wait.sinceView)
+                && (present || author.equals(self) || reach.isSteady()));
     if ((stirred.remove(author)
             || (wait.feed != null && isNext(wait, releasedUs(author), wait.timeUs, hasAll)))
         && releaseSome(author, wait, hasAll)) {
       return nowUs;
     }
     if (!present || !(wait.feed instanceof Feed feed)) {
-      return NEVER;
+      return endUs > nowUs ? endUs : NEVER;
     }
     if (nowUs >= wait.askUs) {
       long latestUs =

@@ -62,6 +62,8 @@ public interface PostStorage {
   /** An author's waiting messages, by time. */
   void waiting(String author, Predicate<Row> take);
 
+  long firstDueUsOfWaiting(String author);
+
   List<Long> feedsWithWaiting();
 
   @Nullable Row withKey(String author, String key);
