@@ -2,6 +2,7 @@ package harrow.web;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harrow.testing.OpenBug;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -19,6 +20,26 @@ class ReadingIT extends AtAScriptedNode {
     phone.reload();
     phone.headline("You are not in medics");
     assertThat(phone.texts("#groups .count")).containsExactly("1");
+  }
+
+  /** So it is in a group that a restarted server goes back into only when a phone asks. */
+  @Test
+  @OpenBug(id = "B707", failsWith = "unread counts")
+  void aReadLineStaysReadThoughItIsToldAfterThePageHasCaughtUp() throws Exception {
+    Await.until("the follow", node.follows::get, count -> count == 1);
+    node.log("ben.1", "ben", "'text':'read','sent_ms':1000");
+    phone.row("read");
+    phone.press("medics");
+    killTheServer();
+    startTheServer(Duration.ZERO);
+    phone.reload();
+    phone.headline("You are not in medics");
+    Await.until("the second follow", node.follows::get, count -> count == 2);
+    node.log("ben.1", "ben", "'text':'read','sent_ms':1000");
+    node.log("ben.2", "ben", "'text':'[urgent] new','sent_ms':2000");
+    phone.shows("#groups .count", "1 urgent");
+
+    assertThat(phone.texts("#groups .count")).as("unread counts").containsExactly("1 urgent");
   }
 
   @Test

@@ -62,6 +62,31 @@ class RestartsIT {
   }
 
   @Test
+  void anInvitedPersonGetsBackIntoAGroupThatOnlyAPatternGrants(@TempDir Path directory)
+      throws Exception {
+    String webCommand =
+        "harrow web --socket ana.sock --listen 127.0.0.1:%d --tls-cert %s --tls-key %2$s"
+            .formatted(Ports.claim(), OwnCertificate.in(directory));
+    try (Programs programs = new Programs(directory);
+        Phone phone = new Phone()) {
+      programs.run("harrow ca init ca");
+      programs.run("harrow ca issue ca --groups 'ops*' --out keys ana");
+      Job web = programs.start(webCommand);
+      programs.start(NODE.formatted("ana", Ports.claim(), Ports.claim()));
+      web.shows("The page is at");
+      Job sub = programs.start("harrow sub ops-north --socket ana.sock");
+      phone.open(programs.run("harrow web invite Maria --group ops-north").shows("https://\\S+"));
+      phone.headline("Alone");
+      sub.kill();
+      web.kill();
+      phone.headline("No connection");
+      programs.start(webCommand);
+
+      phone.headline("Alone");
+    }
+  }
+
+  @Test
   void eachTypedLineArrivesOnceAndInOrder(@TempDir Path directory) throws Exception {
     int anaPort = Ports.claim();
     int benPort = Ports.claim();

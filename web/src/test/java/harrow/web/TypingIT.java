@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import javax.imageio.ImageIO;
 import org.junit.jupiter.api.Test;
+import org.openqa.selenium.Keys;
 
 /** What is typed goes as it was typed, to its own group and in order, or stays on the phone. */
 class TypingIT extends AtAScriptedNode {
@@ -76,6 +77,61 @@ class TypingIT extends AtAScriptedNode {
     node.tell("uploaded", "'ref':" + first.get("ref"));
     assertThat(node.nextSend().get("text").asText()).isEqualTo("the wound");
     assertThat(phone.draft()).isEqualTo("next");
+  }
+
+  @Test
+  void aSecondLineThatIsSentWhileThePhotoIsPreparedFollowsIt() throws Exception {
+    startKeeping();
+    holdPhotosBack();
+    choosePhoto();
+    phone.say("GO");
+    phone.say("NO");
+    phone.run("release()");
+    node.nextSend();
+
+    assertThat(phone.draft()).isEmpty();
+    phone.row("NO");
+  }
+
+  @Test
+  void aDoubleTapOnAGroupDoesNotPickTheOneThatTakesItsPlace() {
+    phone.run(
+        """
+        const [medics, ops] = document.querySelectorAll("#groups button");
+        const { x, y, width, height } = medics.getBoundingClientRect();
+        const place = { left: x + "px", top: y + "px", width: width + "px", height: height + "px" };
+        medics.addEventListener("click", () => Object.assign(ops.style, place, { position: "fixed" }));
+        """);
+    phone.doubleTap("medics");
+
+    assertThat(phone.texts("#groups [aria-current=true]")).containsExactly("medics");
+  }
+
+  @Test
+  void aTabInTheBackgroundDoesNotUploadAPhotoThatAnotherIsUploading() throws Exception {
+    String slowUplink =
+        """
+        const real = fetch;
+        document.hasFocus = () => false;
+        window.uploads = 0;
+        window.fetch = (url, request) =>
+          JSON.parse(request.body).photo ? new Promise(() => uploads++) : real(url, request);
+        """;
+    startKeeping();
+    String background = phone.tab();
+    phone.run(slowUplink);
+    phone.openTab(served.url());
+    phone.headline("All 3");
+    phone.run(slowUplink);
+    choosePhoto();
+    phone.say("GO");
+    phone.row("GO");
+    node.deliver("ben", true, "later");
+    phone.row("later");
+    long uploads = (Long) phone.run("return uploads");
+    phone.switchTo(background).row("later");
+
+    assertThat(uploads + (Long) phone.run("return uploads")).isLessThan(2);
   }
 
   @Test
@@ -192,6 +248,21 @@ class TypingIT extends AtAScriptedNode {
     phone.reload();
     phone.headline("All 3");
     assertThat(phone.draft()).isEmpty();
+  }
+
+  @Test
+  void aDraftOutlastsItsTabThoughAnotherTabWroteOverIt() throws Exception {
+    phone.type("long report");
+    String first = phone.tab();
+    String second = phone.openTab(served.url());
+    phone.type(Keys.chord(Keys.CONTROL, "a"), "ok", Keys.ENTER);
+    node.echo();
+    phone.switchTo(first).row("ok");
+    phone.switchTo(second).closeOtherTabs();
+    phone.openTab(served.url());
+    phone.headline("All 3");
+
+    assertThat(phone.draft()).isEqualTo("long report");
   }
 
   @Test

@@ -127,7 +127,7 @@ public final class Desk implements AutoCloseable {
                 (_, failure) -> {
                   if (grants.isEmpty() || state.health() != Health.UP) {
                     answer.accept(Resumption.NOT_NOW);
-                  } else if (failure == null && mayAskFor(person, group)) {
+                  } else if (failure == null) {
                     joinIfOffered(group);
                     answer.accept(Resumption.JOINING);
                   } else {
@@ -135,10 +135,6 @@ public final class Desk implements AutoCloseable {
                   }
                 },
                 thread);
-  }
-
-  private boolean mayAskFor(Person person, String group) {
-    return person.isOperator() || rooms.containsKey(group);
   }
 
   /**

@@ -80,18 +80,24 @@ export class Composer {
   /** By the time that its photo is ready, the person may have typed on, or be in another group. */
   async #send() {
     const draft = this.#draft;
-    const { text: typed, urgent } = draft.content;
+    const { text: pressed, urgent } = draft.content;
+    const sentBefore = draft.sentLength;
     this.#text.focus();
     if (draft.preparing && !(await draft.preparing.catch(() => false))) return;
     const { text: now, photo } = draft.content;
+    // An earlier Send that waited too has taken its own part.
+    const typed = pressed.slice(draft.sentLength - sentBefore);
     const text = typed.trim();
-    if (!now.startsWith(typed) || (!text && !photo)) return;
-    if (new Blob([text]).size > MOST_BYTES) {
+    if (!text && !photo) return;
+    if (!now.startsWith(typed)) {
+      complain("Not sent: the line changed while its photo was prepared. Send it again.");
+    } else if (new Blob([text]).size > MOST_BYTES) {
       complain("Not sent: a line has at most 60,000 bytes. Split it up.");
     } else if (
       this.#outbox.add({ group: draft.group, text, photo, urgent: !!urgent, typedAt: Date.now() })
     ) {
       complain("");
+      draft.sentLength += typed.length;
       draft.change({ text: now.slice(typed.length), photo: "", urgent: "" });
       this.#show();
       this.#onSent();

@@ -23,6 +23,8 @@ function read(name, scope) {
 }
 
 export class Draft {
+  /** How much text has been sent from its front. */
+  sentLength = 0;
   /** @type {Promise<boolean> | undefined} While a photo is shrunk: whether it became the draft's. */
   preparing;
   #name;
@@ -39,6 +41,14 @@ export class Draft {
     const found = [own, ...this.#copies().map((copy) => read(copy, "browser"))];
     /** @type {Content} */
     this.content = found.find(({ text, photo }) => text || photo) ?? own;
+    // A tab that takes this one's copy over cannot tell that this one is still open.
+    addEventListener("storage", ({ key }) => {
+      for (const [part, ending] of PARTS) {
+        const value = this.content[part];
+        const copy = this.#copy + ending;
+        if (this.#copy && value && key?.endsWith(copy)) save(copy, value);
+      }
+    });
   }
 
   /** @param {Partial<Content>} parts */

@@ -1,7 +1,7 @@
 // Picking a group, and joining one.
 /** @import {Model} from "./model.js" */
 /** @import {Outbox} from "./outbox.js" */
-import { button, byId, complain, el, redraw } from "./dom.js";
+import { byId, complain, el, finalButton, redraw } from "./dom.js";
 import { ask } from "./link.js";
 import { hasFailed } from "./outbox.js";
 import { forget, namesStartingWith, recall, save } from "./saved.js";
@@ -84,7 +84,8 @@ export class Groups {
     }
     const group = names.includes(this.#picked) ? this.#picked : "";
     redraw(this.#nav, [names, hello?.mayName], () => [
-      ...names.map((name) => button(name, () => this.#pick(name))),
+      // A picked tab loses its badge, so the next slides under the finger.
+      ...names.map((name) => finalButton(name, () => this.#pick(name))),
       ...(hello?.mayName ? [this.#another()] : []),
     ]);
     names.forEach((name, index) => this.#drawTab(this.#nav.children[index], name));
@@ -133,7 +134,7 @@ export class Groups {
   }
 
   #another() {
-    const plus = button("+", () => {
+    const plus = finalButton("+", () => {
       this.#naming = !this.#naming;
       this.draw();
       this.#wanted.focus();

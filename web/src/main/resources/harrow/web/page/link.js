@@ -8,7 +8,7 @@ const RETRY_MS = 1000;
 const REQUEST_MS = 30_000;
 
 /** A browser has six connections to a server for all of its tabs, and lines must always find one. */
-const SLOTS = { feed: 2, file: 3 };
+const SLOTS = { feed: 2, file: 2, photo: 1 };
 /** A tab that has no slot for the feed asks for its news this often. */
 const POLL_MS = 500;
 

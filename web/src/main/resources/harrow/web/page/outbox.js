@@ -2,7 +2,7 @@
 // are handed in as often as it takes, and the server sends each at most once: see Posts.java.
 /** @import {Model} from "./model.js" */
 /** @import {Fate, Post, Tally, Tried, Typed} from "./types.js" */
-import { ask, whileInTouch } from "./link.js";
+import { ask, whileInTouch, withSlot } from "./link.js";
 import { forget, namesStartingWith, recall, save } from "./saved.js";
 
 /**
@@ -188,8 +188,19 @@ export class Outbox {
   /** @param {boolean} urgent */
   async #handInAll(urgent) {
     for (let line = this.#next(urgent); line; line = this.#next(urgent)) {
-      if (!(await this.#handIn(line))) return;
+      if (!(await (line.photo ? this.#upload(line) : this.#handIn(line)))) return;
     }
+  }
+
+  /**
+   * Tabs take turns. The one in use waits for no other, which may be frozen.
+   * @param {Typed} line
+   */
+  #upload(line) {
+    return withSlot("photo", async (hasSlot) => {
+      const latest = this.#load(line.id);
+      return !!latest && (hasSlot || document.hasFocus()) && this.#handIn(latest);
+    });
   }
 
   /**
