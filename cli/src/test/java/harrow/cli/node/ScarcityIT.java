@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harrow.cli.node.Machine.Device;
 import harrow.crypto.CredentialFiles;
 import harrow.crypto.Entropy;
+import harrow.testing.OpenBug;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.UnixDomainSocketAddress;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -188,8 +190,25 @@ class ScarcityIT {
   @Test
   void aNodeGoesOnWhileItsDiskHangsOverARevocation() throws Exception {
     Device ana = machine.device("ana");
-    machine.device("thief");
     Path hang = ana.home.resolve("hang");
+    Line operator = hangOverARevocation(ana, hang);
+    Files.delete(hang);
+    operator.await("revoked");
+  }
+
+  @Test
+  @OpenBug(id = "B703", failsWith = "stopped within 5 s")
+  void andStopsInTime() throws Exception {
+    Device ana = machine.device("ana");
+    hangOverARevocation(ana, ana.home.resolve("hang")).close();
+    ana.process.destroy();
+
+    assertThat(ana.process.waitFor(5, TimeUnit.SECONDS)).as("stopped within 5 s").isTrue();
+  }
+
+  /** Starts it, with a disk that hangs for as long as that file exists. Returns who revoked. */
+  private Line hangOverARevocation(Device ana, Path hang) throws Exception {
+    machine.device("thief");
     String shim = ana.home.resolve("shim.so").toString();
     String source =
         """
@@ -211,8 +230,7 @@ class ScarcityIT {
     while (other.status().get("revoked").isEmpty()) {
       Thread.sleep(20);
     }
-    Files.delete(hang);
-    operator.await("revoked");
+    return operator;
   }
 
   private void limitDescriptors(long pid, int most) throws Exception {

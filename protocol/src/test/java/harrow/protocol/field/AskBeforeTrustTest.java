@@ -6,9 +6,15 @@ import static harrow.protocol.station.Agenda.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.protocol.api.Event;
+import harrow.protocol.api.Memory;
 import harrow.protocol.api.Status;
+import harrow.protocol.frame.Codec;
+import harrow.protocol.frame.Frame;
+import harrow.protocol.frame.TreeFrame;
 import harrow.protocol.station.Promised;
+import harrow.protocol.wire.Reader;
 import harrow.testing.OpenBug;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -103,6 +109,26 @@ class AskBeforeTrustTest {
     Machine hal = field.add("hal", "port");
     Machine gus = field.add("gus", "coast");
     Machine eve = field.add("eve", "hill");
+    meetInPairs(hal, gus, eve, false);
+  }
+
+  @Test
+  @OpenBug(id = "B701", failsWith = "views with ben")
+  void soDoNodesWithCompanyOnAThinUplink() {
+    meetInPairs(field.add("hal", "camp"), field.add("gus", "hill"), field.add("eve", "hill"), true);
+  }
+
+  /**
+   * The far given peer that has spoken may be ben himself, and his companion then brings him in.
+   */
+  @Test
+  @OpenBug(id = "B140", failsWith = "views with ben")
+  void andThoseOnAWideOne() {
+    meetInPairs(
+        field.add("hal", "camp"), field.add("gus", "hill"), field.add("eve", "hill"), false);
+  }
+
+  private void meetInPairs(Machine hal, Machine gus, Machine eve, boolean thin) {
     List<Machine> away = List.of(gus, eve);
     field.cut((one, other) -> one == ana || (away.contains(one) && !away.contains(other)));
     ana.start().join(GROUP);
@@ -111,6 +137,9 @@ class AskBeforeTrustTest {
     gus.start(eve, ana, ben).join(GROUP);
     eve.start(gus, ana, ben).join(GROUP);
     revokeBen();
+    for (Machine each : thin ? List.of(ben, hal, gus, eve) : List.<Machine>of()) {
+      each.internals().links().budget().controller.adopt(each.clockUs(), 8000, each.clockUs());
+    }
 
     field.cut((one, _) -> one == ana);
     field.await(Promised.HEAL_US, "ben hears them", () -> away.stream().anyMatch(this::answersBen));
@@ -122,6 +151,34 @@ class AskBeforeTrustTest {
         .flatMap(Event.View::members)
         .as("views with ben")
         .noneMatch(member -> member.startsWith("ben"));
+  }
+
+  /** Ben's program is changed, so that it attaches without a greeting. */
+  @Test
+  @OpenBug(id = "B702", failsWith = "ben is let into the tree")
+  void aDeviceThatAttachesJustAfterAnotherWasAdmittedIsVettedToo() {
+    Machine eve = field.add("eve", "hill");
+    form(List.of(eve));
+    Machine fay = field.add("fay", "hill");
+    field.cut((one, other) -> (one == ana || one == ben) && (other == eve || other == fay));
+    revokeBen();
+    ben.kill();
+    fay.start(eve).join(GROUP);
+    field.awaitView(Promised.HEAL_US, List.of(eve, fay));
+    field.cut((one, _) -> one == ana);
+    ben.disk = Memory.EMPTY;
+    ben.start(eve);
+    field.await(Promised.HEAL_US, "ben hears eve", () -> answersBen(eve));
+    List<Frame> told = new ArrayList<>();
+    ben.wiretap()
+        .intercept((_, frame) -> {
+          told.add(Codec.decode(new Reader(frame)));
+          return told.getLast() instanceof Frame.ForGroup ? List.of() : List.of(frame);
+        });
+    ben.say(eve, new TreeFrame.Attach(GROUP));
+    field.run(LAG_US / 2);
+
+    assertThat(told).as("ben is let into the tree").noneMatch(TreeFrame.Lead.class::isInstance);
   }
 
   private void form(List<Machine> others) {
