@@ -62,7 +62,7 @@ public final class Client implements AutoCloseable {
       Thread.ofPlatform().daemon().name("harrow-client").unstarted(this::serve);
   private volatile Session session;
   private volatile Runnable afterBatch = () -> {};
-  private volatile Consumer<Absence> absences = _ -> {};
+  private final Absences absences = new Absences();
   private final Store store = new Store(this::session, this::call);
   private final Keeping keeping = new Keeping(this::session, this::keep, this::call);
 
@@ -74,7 +74,7 @@ public final class Client implements AutoCloseable {
         new Session(
             Connection.open(socket, clock),
             this::tell,
-            this::tellAbsence,
+            absences,
             wanted,
             positions,
             store,
@@ -125,11 +125,7 @@ public final class Client implements AutoCloseable {
    * with the latest for its own view: {@link #status} may already speak of a later one.
    */
   public void onAbsence(Consumer<Absence> hearer) {
-    absences = hearer;
-  }
-
-  private void tellAbsence(Absence absence) {
-    call(() -> absences.accept(absence));
+    absences.listen(absence -> call(() -> hearer.accept(absence)));
   }
 
   /**
@@ -351,8 +347,7 @@ public final class Client implements AutoCloseable {
 
   /** Under the lock, so that a group which is being left is not joined again. */
   private synchronized void resume(Connection connection) {
-    session =
-        new Session(connection, this::tell, this::tellAbsence, wanted, positions, store, keeping);
+    session = new Session(connection, this::tell, absences, wanted, positions, store, keeping);
     if (isClosed()) {
       session.close();
     }

@@ -52,7 +52,7 @@ final class Session {
 
   private final Connection connection;
   private final Consumer<Event> listener;
-  private final Consumer<Absence> absences;
+  private final Absences absences;
   private final Set<String> wanted;
   private final Positions positions;
   private final Map<String, Membership> memberships = new LinkedHashMap<>();
@@ -71,7 +71,7 @@ final class Session {
   Session(
       Connection connection,
       Consumer<Event> listener,
-      Consumer<Absence> absences,
+      Absences absences,
       Set<String> wanted,
       Positions positions,
       Store store,
@@ -233,6 +233,15 @@ final class Session {
     return status;
   }
 
+  /**
+   * Under the lock, so that the answer cannot come first, and is taken on the listener's thread.
+   */
+  synchronized void askStatusIfIn(String group, Consumer<Status> answer) {
+    if (memberships.containsKey(group)) {
+      var _ = status().thenAccept(answer);
+    }
+  }
+
   synchronized void probe(String address) {
     if (!ended) {
       connection.write(Wire.request("probe").put("address", address));
@@ -281,10 +290,10 @@ final class Session {
       case "stored" -> calls.succeed(Wire.text(json, "ref"), StoreWire.stamp(json));
       case "rekeying" -> listener.accept(new Event.Rekeying(Wire.text(json, "group")));
       case "view" -> {
-        absences.accept(Wire.absence(json));
+        absences.onView(this, json);
         onView(Wire.view(json));
       }
-      case "missing" -> absences.accept(Wire.absence(json));
+      case "missing" -> absences.tell(Wire.absence(json));
       case "belongs" -> complete(awaitedLists.remove(Wire.text(json, "ref")), List.of());
       case "gap" -> onGap(json);
       case "kept", "kept_through", "keeping_failed" -> keeping.take(json);

@@ -51,7 +51,7 @@ class KeptCommandsIT {
     // It is alone, and so cannot know who has joined since its last visit.
     assertThat(sent.status()).as(sent.output()).isEqualTo(3);
     assertThat(sent.output())
-        .contains("saved 3 messages")
+        .contains("saved 3 messages before this node had learned who belongs to ops")
         .contains("line 3: kept: only on this node's disk so far; owed to convoy; id hq.");
     String id = sent.output().replaceAll("(?s).*; id (\\S+).*", "$1");
     assertThat(harrow(hq, "", "receipts", "ops", id))

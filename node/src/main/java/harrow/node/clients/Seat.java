@@ -42,7 +42,7 @@ final class Seat {
   private final Audience audience;
   private final List<Session> waiting = new ArrayList<>();
   private final List<Deferred> deferred = new ArrayList<>();
-  private final Map<Session, Notice> awaitingView = new LinkedHashMap<>();
+  private final Map<Session, Notice.Belongs> awaitingView = new LinkedHashMap<>();
   private final Parked parked;
   private Phase phase = Phase.VACANT;
   private boolean standing;
@@ -116,17 +116,22 @@ final class Seat {
   }
 
   /** Like a join, it is answered once a view has shown the others that the device belongs. */
-  void endVisit(long nowUs, Session session, Notice answer) {
-    if (phase == Phase.TAKEN && belongs && awaitingView.isEmpty()) {
+  void endVisit(long nowUs, Session session, Notice.Belongs answer) {
+    // A device that belonged before this visit is listed so already, and no view will come for it.
+    if (phase == Phase.TAKEN && (belongs || protocol.belongs(group)) && awaitingView.isEmpty()) {
       session.tell(answer);
-    } else if (awaitingView.put(session, answer) instanceof Notice earlier) {
+    } else if (awaitingView.put(session, answer) instanceof Notice.Belongs earlier) {
       session.tell(earlier);
     }
     belong(nowUs, session);
   }
 
   private void answerVisitors() {
-    awaitingView.forEach(Session::tell);
+    awaitingView.forEach((session, yes) ->
+        session.tell(
+            belongs
+                ? yes
+                : new Notice.Rejected("the device has since resigned", group, yes.ref())));
     awaitingView.clear();
   }
 

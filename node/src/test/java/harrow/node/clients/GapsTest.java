@@ -7,6 +7,7 @@ import harrow.node.clients.Notice.Gap;
 import harrow.node.clients.Pair.Client;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Status;
+import harrow.testing.OpenBug;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -103,6 +104,32 @@ class GapsTest {
   }
 
   @Test
+  void aVisitorThatAlreadyBelongsIsToldSo() {
+    both().leave();
+    ana.awaitMembers(1);
+    Client bo = pair.new Client(pair.bo).ask(new Request.Join(GROUP, Optional.empty(), true));
+    bo.awaitMembers(2);
+    pair.runFor(3_000_000);
+    bo.ask(new Request.Belong(GROUP, "r"));
+    pair.runFor(3_000_000);
+
+    assertThat(bo.heard).contains(new Notice.Belongs(GROUP, "r"));
+  }
+
+  @Test
+  void aVisitorWhoseDeviceResignsMeanwhileIsNotToldThatItBelongs() {
+    ana.awaitMembers(1);
+    Client bo = pair.new Client(pair.bo).ask(new Request.Join(GROUP, Optional.empty(), true));
+    bo.awaitMembers(2);
+    bo.ask(new Request.Belong(GROUP, "r")).ask(new Request.Resign(GROUP, null));
+    pair.runFor(6_000_000);
+
+    assertThat(bo.heard)
+        .noneMatch(Notice.Belongs.class::isInstance)
+        .anyMatch(each -> each instanceof Notice.Rejected no && "r".equals(no.ref()));
+  }
+
+  @Test
   void aVisitorCanComeToBelong() {
     ana.awaitMembers(1);
     Client bo = pair.new Client(pair.bo).ask(new Request.Join(GROUP, Optional.empty(), true));
@@ -128,6 +155,18 @@ class GapsTest {
     assertThat(gaps(resume(Position.UNSAID)))
         .isEqualTo(wasCutOff ? List.of("REJOIN []") : List.of());
     assertThat(gaps(pair.join(pair.ana))).as("of one that says that it is new").isEmpty();
+  }
+
+  @Test
+  @OpenBug(id = "B704", failsWith = "gaps of the new connection")
+  void soIsOneWhoseJoinOvertakesTheEndOfItsOldConnection() {
+    ana.awaitMembers(1);
+    Client old = resume(Position.UNSAID);
+    Client again = resume(Position.UNSAID);
+    pair.ana.disconnect(pair.nowUs, old.session);
+    pair.runFor(1_000_000);
+
+    assertThat(gaps(again)).as("gaps of the new connection").contains("REJOIN []");
   }
 
   @Test

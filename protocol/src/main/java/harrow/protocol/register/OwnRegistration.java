@@ -54,10 +54,11 @@ final class OwnRegistration {
 
   /**
    * A leave that no member has noted may yet have to outbid a join that this disk never held. Once
-   * it is noted it stands by its number alone, or an old disk would undo every later join.
+   * it is noted it stands by its number alone, or an old disk would undo every later join. A join
+   * that the disk does hold outweighs the record, which may be stale.
    */
   void restore(byte[] record) {
-    boolean isOwed = new Reader(record).flag();
+    boolean isOwed = new Reader(record).flag() && !belongs();
     records = isOwed ? LEAVE_IS_OWED : NOTHING_IS_OWED;
     wish = isOwed && isGranted() ? Wish.LEAVE : Wish.NONE;
   }

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,6 +68,7 @@ final class Register {
   private Map<String, Integer> changesInPeriod = new HashMap<>();
   private long periodUs = Agenda.LONG_AGO;
   private @Nullable Consumer<String> listener;
+  private IntConsumer turnover = _ -> {};
   private byte @Nullable [] digest;
   private long version;
 
@@ -78,6 +80,11 @@ final class Register {
   /** A membership hears the name of each device whose registration changes. Null ends that. */
   void listen(@Nullable Consumer<String> membership) {
     listener = membership;
+  }
+
+  /** The hearer gets -1 when a device signs that it leaves, and 1 when it signs that it is back. */
+  void onTurnover(IntConsumer hearer) {
+    turnover = hearer;
   }
 
   boolean hasMembership() {
@@ -109,10 +116,14 @@ final class Register {
   /** Takes one that has been checked, signed here, or read from this node's own disk. */
   void put(Registration registration) {
     String device = registration.device();
-    signed.put(device, registration);
+    boolean belonged = belongs(device);
+    boolean isFirst = signed.put(device, registration) == null;
     sighted.computeIfPresent(device, (_, seen) -> seen.isCoveredBy(registration) ? null : seen);
     digest = null;
     version++;
+    if (belonged ? !belongs(device) : !isFirst && belongs(device)) {
+      turnover.accept(belonged ? -1 : 1);
+    }
     if (listener != null) {
       listener.accept(device);
     }

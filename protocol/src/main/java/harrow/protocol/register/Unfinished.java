@@ -19,6 +19,7 @@ final class Unfinished {
 
   Unfinished(Register register) {
     this.register = register;
+    register.onTurnover(this::shift);
   }
 
   void restore(byte[] record) {
@@ -46,8 +47,16 @@ final class Unfinished {
         view.members().stream()
             .filter(each -> each.belongs() && !register.belongs(each.name()))
             .count();
-    counts.replaceAll((_, count) -> (int) Math.min(Integer.MAX_VALUE, count + added));
+    shift(added);
     onChanged();
+  }
+
+  /** Later joins and leaves change how many belong, but not how many were never named. */
+  private void shift(long change) {
+    if (!counts.isEmpty()) {
+      counts.replaceAll((_, count) -> Math.clamp(count + change, 0, Integer.MAX_VALUE));
+      onChanged();
+    }
   }
 
   /** Whether one that is not in the view, nor revoked, has counted more than so many. */

@@ -14,6 +14,7 @@ import harrow.protocol.register.Registration;
 import harrow.protocol.session.Dials;
 import harrow.testing.OpenBug;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -136,6 +137,91 @@ class OutlastingTest {
     assertThat(absenceAt(eve).complete() && absenceAt(eve).missing().size() < 20)
         .as("a short list is complete")
         .isFalse();
+  }
+
+  /** The note's last line is damaged, or the join was made by a build that does not know it. */
+  @Test
+  void aJoinOnTheDiskOutweighsAnOlderNoteThatALeaveIsOwed() {
+    Host dan = arrive("dan", "far");
+    mesh.split(List.of(dan));
+    dan.resign(GROUP);
+    mesh.runFor(6 * SECOND);
+    var owed = new HashMap<>(dan.disk().tables());
+    owed.keySet().removeIf(table -> !table.startsWith("owed/"));
+    assertThat(owed).hasSize(1);
+    mesh.heal();
+    dan.join(GROUP);
+    settle();
+    var tables = new HashMap<>(dan.disk().tables());
+    tables.putAll(owed);
+    hosts.remove(dan.restart(dan.disk().withTables(tables)));
+    mesh.runFor(30 * SECOND);
+
+    assertThat(absenceAt(first).missing()).containsExactly("dan");
+  }
+
+  @Test
+  void aDoubtEndsOnceAllAreNamedThoughItsTellerHasResigned() {
+    List<String> lost = loseUnregistered(20);
+    arrive("cho", "further");
+    mesh.runFor(10 * SECOND);
+    Host ben = cutOffAtItsFirstView();
+    hosts.removeFirst().resign(GROUP);
+    mesh.runFor(6 * SECOND);
+    mesh.heal();
+    settle();
+    mesh.runFor(30 * SECOND);
+
+    assertThat(absenceAt(ben).missing()).hasSameElementsAs(lost);
+    assertThat(hosts).allMatch(host -> absenceAt(host).complete());
+  }
+
+  @Test
+  @OpenBug(id = "B694", failsWith = "a short list is complete")
+  void aNewcomerIsNotTakenForTheDeviceThatWasNeverNamed() {
+    loseUnregistered(1);
+    Host ben = cutOffAtItsFirstView();
+    hosts.removeFirst().freeze(true);
+    mesh.heal();
+    arrive("cho", "far");
+    mesh.runFor(10 * SECOND);
+
+    assertThat(absenceAt(ben).complete() && !absenceAt(ben).missing().contains("lost-0"))
+        .as("a short list is complete")
+        .isFalse();
+  }
+
+  @Test
+  @OpenBug(id = "B695", failsWith = "after its leave")
+  void aLeaveFromAnEmptiedDiskOutlastsBeingNotedByAStaleMember() {
+    Host cho = arrive("cho", "far");
+    Host dan = arrive("dan", "far");
+    mesh.split(List.of(cho));
+    mesh.runFor(10 * SECOND);
+    dan.resign(GROUP);
+    mesh.runFor(6 * SECOND);
+    dan.join(GROUP);
+    mesh.runFor(15 * SECOND);
+    mesh.heal();
+    mesh.split(List.of(first));
+    dan.restart(Memory.EMPTY).resign(GROUP);
+    mesh.runFor(10 * SECOND);
+    hosts.remove(dan.restart(dan.disk()));
+    mesh.heal();
+    settle();
+    mesh.runFor(30 * SECOND);
+
+    assertThat(absenceAt(first).missing()).as("after its leave").isEmpty();
+  }
+
+  private Host cutOffAtItsFirstView() {
+    List<Address> peers = hosts.stream().map(Host::address).toList();
+    Host ben = mesh.start(mesh.enrol("ben", GROUP), "far", peers).join(GROUP);
+    hosts.add(ben);
+    mesh.awaitView(30 * SECOND, hosts);
+    mesh.split(List.of(ben));
+    mesh.runFor(10 * SECOND);
+    return ben;
   }
 
   @Test

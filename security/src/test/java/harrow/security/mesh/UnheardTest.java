@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Memory;
 import harrow.protocol.frame.StreamFrame;
+import harrow.testing.OpenBug;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -62,6 +63,18 @@ class UnheardTest {
     speakApart(device, between);
 
     assertThat(isExcusedAt(hosts.getFirst(), device)).isFalse();
+  }
+
+  @Test
+  @OpenBug(id = "B705", failsWith = "came back without a gap")
+  void norDoesOneWhoseDiskTookNoWritesMeanwhile() {
+    Host device = leave(hosts.getLast());
+    Memory full = device.disk();
+    speakApart(device, Between.NOTHING);
+
+    assertThat(isExcusedAt(hosts.getFirst(), device.restart(full)))
+        .as("came back without a gap")
+        .isFalse();
   }
 
   @Test
