@@ -17,6 +17,10 @@ import harrow.testing.Draw;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.ToIntFunction;
+import java.util.function.UnaryOperator;
+import harrow.protocol.roster.Rank;
+import harrow.testing.OpenBug;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -30,6 +34,7 @@ class StarvedMemberTest {
   private final Network network = new Network(1, Network.Weather.calm(25 * MS));
   private final Random random = new Random(1);
   private final List<SlowMachine> senders = new ArrayList<>();
+  private UnaryOperator<String> siteOf = name -> name;
   private SlowMachine visitor;
 
   /** Of the last machine to start, which is the visitor. */
@@ -43,13 +48,7 @@ class StarvedMemberTest {
 
   @Test
   void itIsSentAsMuchAsItCanTakeInATurn() {
-    form();
-    senders.getLast().awayUs = 400 * MS;
-    offer(400);
-    for (int second = 0; second < 10; second++) {
-      network.run(SECOND);
-      senders.forEach(this::takeOutcomes);
-    }
+    starveAndDrain();
 
     assertThat(evictions).isZero();
     assertThat(confirmed).isGreaterThan(offered * 9 / 10);
@@ -66,6 +65,44 @@ class StarvedMemberTest {
     assertThat(unknown).isLessThan(confirmed * 2 / 3);
   }
 
+  @Test
+  @OpenBug(id = "B545", failsWith = "confirmed sends")
+  void itsGroupsSoonCatchUp() {
+    starveAndDrain();
+
+    assertThat(confirmed).as("confirmed sends").isEqualTo(offered);
+  }
+
+  @Test
+  void aHeadThatIsStarvedForLongRelaysNoMore() {
+    List<String> camp = List.of("cy", "slow");
+    siteOf = name -> camp.contains(name) ? "camp" : name;
+    form();
+    SlowMachine head = senders.get(Rank.ofNode("cy") < Rank.ofNode("slow") ? 2 : 3);
+    List<String> relayed =
+        GROUPS.stream().filter(group -> !head.internals().view(group).isSequencer()).toList();
+    ToIntFunction<String> subtree =
+        group -> head.internals().view(group).followers().covered().cardinality();
+    assertThat(relayed).isNotEmpty().allMatch(group -> subtree.applyAsInt(group) == 2);
+
+    head.awayUs = 400 * MS;
+    offer(40);
+    network.run(10 * SECOND);
+
+    assertThat(relayed).allMatch(group -> subtree.applyAsInt(group) == 1);
+    assertThat(GROUPS).allMatch(group -> head.view(group).members().size() == senders.size() + 1);
+  }
+
+  private void starveAndDrain() {
+    form();
+    senders.getLast().awayUs = 400 * MS;
+    offer(400);
+    for (int second = 0; second < 10; second++) {
+      network.run(SECOND);
+      senders.forEach(this::takeOutcomes);
+    }
+  }
+
   private void form() {
     Entropy entropy = Entropy.seeded(Draw.seed(1));
     CertificateAuthority authority = CertificateAuthority.create(entropy);
@@ -74,7 +111,7 @@ class StarvedMemberTest {
           new Engine.Settings(
               authority.issue(name, GROUPS, entropy),
               Address.v4(10 << 24 | (senders.size() + 1), 7400),
-              name,
+              siteOf.apply(name),
               senders.stream().map(SlowMachine::address).toList(),
               List.of());
       SlowMachine machine = new SlowMachine(network, settings, entropy, 0);
