@@ -30,7 +30,7 @@ public final class Quarantine {
   private static final class Wait {
     final long sinceUs;
 
-    /** A greeting or an attachment, and all that has followed it. */
+    /** The latest greeting, and an attachment with all that has followed it. */
     final List<TreeFrame> held = new ArrayList<>();
 
     /** What this member last wanted to do about the device. */
@@ -38,6 +38,14 @@ public final class Quarantine {
 
     Wait(long sinceUs) {
       this.sinceUs = sinceUs;
+    }
+
+    /**
+     * A greeting holds nothing else back. Its sender may be in the tree already, and a report that
+     * came after the acknowledgements that follow it would void them.
+     */
+    boolean isAttaching() {
+      return held.stream().anyMatch(TreeFrame.Attach.class::isInstance);
     }
   }
 
@@ -103,7 +111,7 @@ public final class Quarantine {
     boolean waitsNow = enters && !admits(from);
     if (frame instanceof TreeFrame treeFrame
         && waits.get(from) instanceof Wait wait
-        && (waitsNow || !wait.held.isEmpty())) {
+        && (waitsNow || wait.isAttaching())) {
       if (frame instanceof TreeFrame.Hello) {
         wait.held.removeIf(TreeFrame.Hello.class::isInstance);
       }
