@@ -32,6 +32,7 @@ Giving up was not enough: the views go on listing one site until they next chang
 - **An election for every link that turns far** seemed right, since one within 5 s of the last is skipped. The late ones fell into the next split, and named its fragments. `hunt-18128` had needless views in 9 draws of 10. Only a guess that is given up now earns a second election.
 - **A route that was short for one second joined all sites,** and stale links kept them joined. `hunt-4316` was late in 8 draws of 10. A long path that turns short must now stay so, and it failed none of 21.
 - **Finding a site moved the root,** at the price of a second view: `hunt-4719` failed 3 draws of 10, and `hunt-5256` 6 of 18. Members now choose aliases that leave the root where it is (T1). They fail 1 and 2 of 21, which may still be above their baselines.
+- **A subnet with both signs was trusted untested.** Five radios of 128 kbit/s on one then collapsed ([B546](bugs/B546-radios-on-one-subnet.md)). The table below is from before that mend.
 
 ## The result
 
@@ -44,4 +45,4 @@ Crews of four are behind 1.2 Mbit/s, with 100 ms between sites and 300 messages 
 
 Behind NAT a wired local network also gave 6 to 8 s, with every site found. The roots are then on undeclared thin uplinks (B28). Labels gave 1.1 s, but the lab declares the uplinks with them.
 
-**Costs.** A vote is two bytes. A node that guesses sends 70 kB over its local network once. Older nodes skip the votes, so their links stay far.
+**Costs.** A vote is two bytes. A node that votes sends 70 kB over its local network once. Older nodes skip the votes, so their links stay far.

@@ -24,7 +24,7 @@ import java.util.Map;
  * link is near while both ends say so.
  *
  * <p>A wrong guess sends a copy for each member through an uplink that nothing guards. So a node
- * guesses only as far as it has found a path to be wide. If such a link proves to be a bottleneck
+ * votes only as far as it has found a path to be wide. If such a link proves to be a bottleneck
  * all the same, the whole site gives up its guesses for a time.
  */
 final class Proximity {
@@ -115,7 +115,7 @@ final class Proximity {
         (said.mine || said.theirs || (link.isFar() && vicinity.suggests(link)))
             && vicinity.allows(link, said.mine)
             && !(isGuess && station.nowUs() < heldDownUntilUs);
-    if (near && isGuess && !said.mine && link.isFar() && link.distance().us() > wideUpToUs) {
+    if (near && !said.mine && link.isFar() && link.distance().us() > wideUpToUs) {
       untested.add(link);
       near = false;
     } else if (!near && vicinity.worthProbingFor(link) instanceof Link unsure) {

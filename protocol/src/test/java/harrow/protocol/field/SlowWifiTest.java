@@ -57,10 +57,12 @@ class SlowWifiTest {
     assertThat(sitesOf(north)).hasSize(1).doesNotContainAnyElementsOf(sitesOf(south));
   }
 
-  @Test
-  void soDoLoneNodesOnThinUplinks() {
+  /** B546: a mesh of radios may well be one subnet. */
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void soDoLoneNodesOnThinUplinks(boolean hasSubnet) {
     field.nearUs = 10 * MS;
-    List<Machine> posts = crew("post", false);
+    List<Machine> posts = crew("post", hasSubnet);
     posts.forEach(post -> post.uplinkRate = 125_000);
     start(posts);
 
