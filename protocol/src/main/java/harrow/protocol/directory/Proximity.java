@@ -24,8 +24,8 @@ import java.util.Map;
  * link is near while both ends say so.
  *
  * <p>A wrong guess sends a copy for each member through an uplink that nothing guards. So a node
- * votes only as far as it has found a path to be wide. If such a link proves to be a bottleneck
- * all the same, the whole site gives up its guesses for a time.
+ * votes only as far as it has found a path to be wide. If such a link proves to be a bottleneck all
+ * the same, the whole site gives up its guesses for a time.
  */
 final class Proximity {
   private static final long GAP_US = Promised.FADE_US;

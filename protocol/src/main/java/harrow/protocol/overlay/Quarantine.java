@@ -3,6 +3,7 @@ package harrow.protocol.overlay;
 import static harrow.protocol.station.Agenda.LONG_AGO;
 
 import harrow.protocol.frame.Frame;
+import harrow.protocol.frame.RegisterFrame;
 import harrow.protocol.frame.TreeFrame;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Vetting;
@@ -31,7 +32,7 @@ public final class Quarantine {
     final long sinceUs;
 
     /** The latest greeting, and an attachment with all that has followed it. */
-    final List<TreeFrame> held = new ArrayList<>();
+    final List<Frame.ForGroup> held = new ArrayList<>();
 
     /** What this member last wanted to do about the device. */
     Runnable step = () -> {};
@@ -109,13 +110,13 @@ public final class Quarantine {
     boolean enters =
         frame instanceof TreeFrame.Hello || (frame instanceof TreeFrame.Attach && !merging);
     boolean waitsNow = enters && !admits(from);
-    if (frame instanceof TreeFrame treeFrame
+    if ((frame instanceof TreeFrame || frame instanceof RegisterFrame)
         && waits.get(from) instanceof Wait wait
         && (waitsNow || wait.isAttaching())) {
       if (frame instanceof TreeFrame.Hello) {
         wait.held.removeIf(TreeFrame.Hello.class::isInstance);
       }
-      wait.held.add(treeFrame);
+      wait.held.add(frame);
       if (wait.held.size() > MAX_HELD_FRAMES) {
         from.abandon();
       }

@@ -13,14 +13,14 @@ import harrow.protocol.api.Payload;
 import harrow.protocol.api.Result;
 import harrow.protocol.api.Send;
 import harrow.protocol.network.Network;
+import harrow.protocol.roster.Rank;
 import harrow.testing.Draw;
+import harrow.testing.OpenBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
-import harrow.protocol.roster.Rank;
-import harrow.testing.OpenBug;
 import org.junit.jupiter.api.Test;
 
 /**
