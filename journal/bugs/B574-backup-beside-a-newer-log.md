@@ -6,7 +6,7 @@
 
 **Cause.** SQLite applies any log to any file.
 
-**Fix.** Each log begins with a mark that follows from the file's (X10), and a foreign one is set aside. That costs a sync for every 4 MiB written, and at each opening. The manual has the steps of a restore.
+**Fix.** Each log begins with a mark that follows from the file's (X11), and a foreign one is set aside. That costs a sync for every 4 MiB written, and at each opening. The manual has the steps of a restore.
 A log and a file that were both written before there were marks cannot be told apart.
 
 **Test.** `RestoreTest.aBackupBesideTheLogOfAKilledNodeOpensWhole`. `DiskIT.theManualsStepsBackUpAndRestore` runs the manual's lines.

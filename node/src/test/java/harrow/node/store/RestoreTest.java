@@ -18,7 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** X10: a copy of the store is put back, by the written steps or carelessly. */
+/** X11: a copy of the store is put back, by the written steps or carelessly. */
 class RestoreTest extends KeptCamp {
   @Test
   void aBackupBesideTheLogOfAKilledNodeOpensWhole() throws IOException {

@@ -21,6 +21,13 @@ import org.jspecify.annotations.Nullable;
  * O10). It decides how soon they move, and never what is delivered.
  */
 final class Flow {
+  /**
+   * A view that not all acknowledged has measured nothing of the way to the other sites, and more
+   * views may follow, whose keys wait for all that is numbered. So the next begins with one of the
+   * longest messages, and doubles that in each round trip, as in TCP's slow start.
+   */
+  private static final long FIRST_WEIGHT = Payload.MAX_BYTES;
+
   private final Station station;
   private final long view;
   private final Roster roster;
@@ -191,6 +198,9 @@ final class Flow {
         || (station.isChangingViews && backpressure.carriesRollCall())) {
       long unacknowledged = log.carried() - log.acknowledgedWeight();
       appetite = Math.min(appetite, limit.weightBesideKeys() - unacknowledged);
+    }
+    if (followsUnsettled && !isLocal()) {
+      appetite = Math.min(appetite, FIRST_WEIGHT + 2 * log.acknowledgedWeight() - log.carried());
     }
     boolean yields = !numbering.hasMoreThanBulk() && backpressure.isClaimed();
     long before = log.carried();

@@ -69,6 +69,9 @@ final class Limit {
   private long batchingUs;
   private double measured;
 
+  /** Whether that is from before a site came. Its uplink may become known only a view later. */
+  private boolean isInherited;
+
   /** Whether the last entry that was timed met hardly any queue. */
   private boolean isPrompt;
 
@@ -87,6 +90,7 @@ final class Limit {
 
   void setPath(Path latest) {
     path = latest;
+    measured = isInherited ? Math.min(measured, path.rate) : measured;
   }
 
   /**
@@ -114,6 +118,7 @@ final class Limit {
    * @param allowed the rate that was allowed when the entry was numbered
    */
   void onSample(double weightPerSecond, long delayUs, double allowed) {
+    isInherited = false;
     isPrompt = 2 * delayUs < horizonUs();
     if (delayUs > horizonUs()) {
       measured = Math.max(weightPerSecond, allowed * horizonUs() / delayUs);
@@ -162,7 +167,8 @@ final class Limit {
 
   /** A site has come that has no part in what was measured. */
   void onNewSite() {
-    measured = Math.min(measured, path.rate);
+    isInherited = true;
+    setPath(path);
   }
 
   /** The weight a second that the limit stands for. */
