@@ -30,6 +30,7 @@ final class Pair {
   private final List<Runnable> inFlight = new ArrayList<>();
   final Map<String, Identity> identities = new HashMap<>();
   private final Map<Address, Switchboard> nodes = new LinkedHashMap<>();
+  private final Map<Integer, Memory> memories = new HashMap<>();
   final Set<Switchboard> cutOff = new HashSet<>();
 
   /** Pairs that cannot reach each other. */
@@ -139,12 +140,22 @@ final class Pair {
   private Switchboard start(String name, int host, int peer) {
     var identity = ca.issue(name, List.of(GROUP + "*"), entropy);
     identities.put(name, identity);
+    return start(identity, host, peer, Memory.EMPTY);
+  }
+
+  /** Replaces the node that was added last by a new run of the same device. */
+  Switchboard restartLast(String name, boolean remembers) {
+    int host = nodes.size();
+    return start(identities.get(name), host, 1, remembers ? memories.get(host) : Memory.EMPTY);
+  }
+
+  private Switchboard start(Identity identity, int host, int peer, Memory memory) {
     var settings =
         new Engine.Settings(identity, address(host), "", List.of(address(peer)), List.of());
     nodes.put(
         address(host),
         new Switchboard(
-            events -> new Engine(settings, Memory.EMPTY, entropy, wire(host, events), nowUs)));
+            events -> new Engine(settings, memory, entropy, wire(host, events), nowUs)));
     return nodes.get(address(host));
   }
 
@@ -173,7 +184,9 @@ final class Pair {
       }
 
       @Override
-      public void remember(Memory memory) {}
+      public void remember(Memory memory) {
+        memories.put(host, memory);
+      }
     };
   }
 

@@ -96,4 +96,22 @@ class OpenStoreBugsTest extends KeptCamp {
         .as("the later stamp")
         .isGreaterThan(earlierUs);
   }
+
+  @Test
+  @OpenBug(id = "B730", failsWith = "the older value")
+  void anOlderValueDoesNotReturnPastOneThatAThiefOverwrote() {
+    revoke(cy, ana);
+    cy.start();
+    ana.put("ford", "open");
+    camp.link(bo, cy);
+    skip(6);
+    bo.put("ford", "closed");
+    camp.settle();
+    cy.put("ford", "still closed");
+    camp.settle();
+    revoke(cy, bo);
+    camp.link(bo, ana);
+    camp.settle();
+    assertThat(bo.values()).as("the older value").doesNotContainEntry("ford", "open");
+  }
 }
