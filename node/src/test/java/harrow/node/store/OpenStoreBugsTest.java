@@ -2,8 +2,10 @@ package harrow.node.store;
 
 import static harrow.protocol.station.Agenda.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import harrow.node.store.Camp.Node;
+import harrow.protocol.kept.MessageId;
 import harrow.testing.OpenBug;
 import java.io.IOException;
 import java.util.List;
@@ -113,5 +115,35 @@ class OpenStoreBugsTest extends KeptCamp {
     camp.link(bo, ana);
     camp.settle();
     assertThat(bo.values()).as("the older value").doesNotContainEntry("ford", "open");
+  }
+
+  @Test
+  @OpenBug(id = "B734", failsWith = "the author's order")
+  void aMessageThatIsSignedAgainKeepsItsPlace() throws IOException {
+    var _ = sendUnderAnOldTombstone();
+    assertThat(held(bo)).as("both have come").containsExactlyInAnyOrder("new", "next");
+    assertThat(held(bo)).as("the author's order").containsExactly("new", "next");
+  }
+
+  @Test
+  @OpenBug(id = "B734", failsWith = "the id that its sender was given")
+  void aMessageThatIsSignedAgainKeepsItsReceipts() throws IOException {
+    MessageId id = sendUnderAnOldTombstone();
+    assertThatCode(() -> tally(ana, id))
+        .as("the id that its sender was given")
+        .doesNotThrowAnyException();
+  }
+
+  private MessageId sendUnderAnOldTombstone() throws IOException {
+    send(ana, "old", HOUR_S, "position");
+    send(ana, "withdrawn", 2, "position");
+    camp.link(ana, bo);
+    camp.settle();
+    empty(ana, -600 * SECOND);
+    MessageId id = send(ana, "new", HOUR_S, "position").id("ana");
+    send(ana, "next");
+    camp.link(ana, bo);
+    camp.settle();
+    return id;
   }
 }
