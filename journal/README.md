@@ -24,6 +24,11 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [The page: a feed without queues, and lines that go at most once](web-page.md)
 - [When a client stops reading](slow-clients.md)
 - [netcheck watches for six seconds](netcheck.md)
+- [When a kept message stops waiting for its predecessor](author-order.md)
+- [Who says that a kept message has been had](consumers.md)
+- [Finds that are not treated as bugs](not-bugs.md)
+- [Silence needs proof](silence-needs-proof.md)
+- [A starved head, among crashes](starved-head.md)
 
 ### Keys and trust
 
@@ -35,6 +40,8 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [Holding sends after a verdict](holding-after-a-verdict.md)
 - [Streams begin with a digest of the revocations](revocation-digests.md)
 - [Naming the devices that trouble a group without being listed](unlisted-devices.md)
+- [Asking before trusting](asking-before-trusting.md)
+- [Restored authorities](restored-authorities.md)
 
 ### The tree and the change of view
 
@@ -81,6 +88,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [A late copy must not cost a newer message](late-copies.md)
 - [What idling and searching cost](idle-links.md)
 - [A starved processor looks like a full link](starvation.md)
+- [Finding a site whose local network is slow](slow-sites.md)
 
 ### The process
 
@@ -108,6 +116,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [Making the model small enough to check in the tests](model.md)
 - [An attacker that does not know the key schedule](attacker.md)
 - [Seeing faults in the key from outside](key-audit.md)
+- [Hunting the store](store-hunt.md)
 
 ## Attacks and checks
 
@@ -179,6 +188,40 @@ The reports of the large runs are in [results/](results).
 - [B252](bugs/B252-two-addresses-take-the-cookies.md): junk from two addresses takes all the cookies
 - [B300](bugs/B300-late-behind-nat.md): views are late behind NAT
 - [B301](bugs/B301-crawl-behind-nat.md): a group crawls behind NAT
+- [B430](bugs/B430-long-off-after-a-fast-clock.md): long off after a fast clock
+- [B431](bugs/B431-no-clock-before-the-split.md): no clock before the split
+- [B432](bugs/B432-reissued-device-is-owed-nothing.md): reissued device is owed nothing
+- [B433](bugs/B433-replacement-from-an-emptied-disk.md): replacement from an emptied disk
+- [B434](bugs/B434-order-from-an-emptied-disk.md): order from an emptied disk
+- [B435](bugs/B435-time-switched-off.md): time switched off
+- [B436](bugs/B436-no-gap-after-seven-days.md): no gap after seven days
+- [B437](bugs/B437-value-under-a-revoked-one.md): value under a revoked one
+- [B438](bugs/B438-kept-send-moves-the-clock.md): kept send moves the clock
+- [B492](bugs/B492-restored-disk-repeats-a-leave.md): a disk that is put back repeats its leave
+- [B493](bugs/B493-doubt-ends-with-its-holders.md): the doubt about an unfinished list ends with those who had it
+- [B521](bugs/B521-rollback-revokes-too-little.md): a restored deputy, or an authority whose whole disk was rolled back, revokes too little
+- [B522](bugs/B522-asking-breaks-two-figures.md): asking before trusting breaks two figures
+- [B545](bugs/B545-starved-root.md): a starved root keeps its group behind
+- [B613](bugs/B613-bridge-without-state.md): without `--state`, a restart of the bridge loses kept messages
+- [B614](bugs/B614-local-topics-wait-for-the-node.md): local topics do not work until the bridge has first reached its node
+- [B616](bugs/B616-session-files-repeat-payloads.md): each session's file has its own copy of every payload
+- [B666](bugs/B666-node-stops-before-its-consumer.md): A busy consumer that outlives its node repeats what it handles meanwhile
+- [B669](bugs/B669-two-failing-disks.md): Two failing disks hold up a third member
+- [B692](bugs/B692-doubt-outlasts-a-resignation.md): lists stayed incomplete for good after a resignation
+- [B694](bugs/B694-newcomer-ends-the-doubt.md): a short list is called complete once a newcomer joins
+- [B695](bugs/B695-leave-noted-by-a-stale-member.md): a leave that only a stale member noted is undone by a restart
+- [B700](bugs/B700-mqtt-client-that-does-not-wait.md): the bridge refuses a client that publishes and closes at once
+- [B701](bugs/B701-thin-uplink-does-not-ask.md): a node with company on a thin uplink does not ask for revocations
+- [B702](bugs/B702-unvetted-attachment.md): a tampered device can attach unvetted just after another was admitted
+- [B703](bugs/B703-late-stop-on-a-slow-disk.md): SIGTERM takes over 5 s on a slow disk
+- [B704](bugs/B704-quick-reconnection-gets-no-gap.md): a quick reconnection without a position gets no gap
+- [B705](bugs/B705-talk-apart-on-a-full-disk.md): devices that talked apart on full disks come back without a gap
+- [B707](bugs/B707-read-lines-count-again.md): read lines of a resumed group count as unread
+- [B730](bugs/B730-older-value-past-a-revoked-one.md): an older value returns past one that a revoked device overwrote
+- [B731](bugs/B731-outsider-gets-go-after-cancel.md): a device outside the view gets a message after its replacement
+- [B732](bugs/B732-emptied-outsider-fetches-nothing.md): a device with an emptied disk and no client fetches nothing
+- [B733](bugs/B733-outsider-stays-full.md): a device outside the view goes on calling its disk full
+- [B734](bugs/B734-signed-again-loses-its-place.md): a message that is signed again loses its place and its receipts
 
 ### Ended by receipts, the register or the store
 
@@ -411,3 +454,161 @@ Their pages were written while they were open.
 - [B251](bugs/B251-outrun-in-many-groups.md): groups that shared a link which had slowed each ran far ahead of it
 - [B253](bugs/B253-delivered-will-sent-again.md): a stop sent a delivered will again, after its client was back
 - [B254](bugs/B254-guessed-address-fails-netcheck.md): `netcheck` failed on an address that was dialled only for a supposed twin
+- [B400](bugs/B400-holes-closed-by-a-bound.md): a burst in two priorities was partly lost, and signed for
+- [B401](bugs/B401-receipts-of-96-ranges.md): receipts never named a device that had the message
+- [B402](bugs/B402-overwritten-beyond-the-share.md): overwritten values never reached a later member
+- [B403](bugs/B403-caches-of-many-groups.md): kept traffic in many groups filled the heap
+- [B404](bugs/B404-stable-taken-for-a-disk.md): the only holder of a kept message said that it was not
+- [B405](bugs/B405-hung-disk-stops-the-exchange.md): one hung disk stopped the others' exchange
+- [B406](bugs/B406-full-disk-and-newcomer.md): a full disk and a newcomer stranded kept messages
+- [B407](bugs/B407-caught-up-by-a-timer.md): `caught_up` came after 60 s, whatever had been fetched
+- [B408](bugs/B408-detour-ended-at-one-end.md): a returning device heard of no expired message
+- [B409](bugs/B409-order-given-up-by-a-timer.md): a follower had "cancel" before "go"
+- [B410](bugs/B410-group-clock-lost-at-a-restart.md): a later value lost after a restart
+- [B411](bugs/B411-keyed-message-from-an-old-disk.md): a keyed message lost to the one that it was to replace
+- [B412](bugs/B412-replaced-message-came-back.md): a keyed message outlived its replacement
+- [B413](bugs/B413-stamped-put-with-another-payload.md): a put with a stamp and another payload was confirmed
+- [B414](bugs/B414-no-gap-for-a-keyed-message.md): a keyed message expired without a gap
+- [B415](bugs/B415-revoked-device-suppresses-its-replacement.md): a revoked device suppressed its replacement's message
+- [B416](bugs/B416-revoked-device-erases-values.md): a revoked device erased values at nodes that knew
+- [B417](bugs/B417-revocation-without-a-gap.md): a revocation withheld confirmed kept messages, with no gap
+- [B418](bugs/B418-visitors-and-kept-messages.md): receipts waited for the author, and a visitor got no file
+- [B419](bugs/B419-damaged-note-erases-a-feed.md): one flipped bit erased 500 sound messages
+- [B420](bugs/B420-reading-needed-a-write.md): a full store could not be read, or gave expired messages
+- [B421](bugs/B421-refill-lacks-live-messages.md): a refilled store lacked what had come while it was damaged
+- [B422](bugs/B422-log-out-of-time.md): a listener's fast clock scrambled the log
+- [B423](bugs/B423-small-file-behind-a-large-one.md): a small file expired behind a large one
+- [B424](bugs/B424-kept-send-without-an-outcome.md): a kept send on a hung disk had no outcome
+- [B425](bugs/B425-exchange-under-several-faults.md): the exchange stalled under several disk faults
+- [B426](bugs/B426-in-flight-forgotten.md): a message came by the exchange, and then live
+- [B427](bugs/B427-detour-without-a-link.md): nothing crossed a newcomer or a full disk that was the only way
+- [B428](bugs/B428-no-fetch-without-a-client.md): a kept message expired beside a node without a client
+- [B429](bugs/B429-faults-of-the-store-fixes.md): ten faults that the store's fixes brought
+- [B440](bugs/B440-sent-is-taken-for-had.md): a kept message that was only written to a socket counted as had
+- [B441](bugs/B441-follower-loses-the-live-copy.md): a follower never got a stable message that its disk did not take
+- [B442](bugs/B442-live-message-comes-again-as-kept.md): a message came live and again as `kept`
+- [B443](bugs/B443-cursor-loses-its-epoch.md): a good cursor began again at the start
+- [B444](bugs/B444-receipts-watch-never-ends.md): `receipts --watch` waited for ever
+- [B445](bugs/B445-piped-log-gets-no-answer.md): `log`, `receipts` and `download` piped into socat got no answer
+- [B446](bugs/B446-stalled-client-starves-another.md): a client that stopped reading kept late messages from the others
+- [B447](bugs/B447-concurrent-uploads-are-refused.md): concurrent `sendFile` calls were refused
+- [B448](bugs/B448-false-example-and-manual.md): the Python example could not find its node, and the manual named a method that was gone
+- [B449](bugs/B449-mended-message-is-told-again.md): a message that was damaged and fetched again was told twice
+- [B450](bugs/B450-files-renamed-without-a-sync.md): `get` and `sub --resume` renamed files that were not on the disk
+- [B470](bugs/B470-polite-stop-hides-messages.md): a polite stop hid missed messages
+- [B471](bugs/B471-no-gap-after-talking-apart.md): devices that had talked apart came back without a gap
+- [B472](bugs/B472-complete-without-a-lost-device.md): a list was called complete without a lost device
+- [B473](bugs/B473-upgrade-forgets-old-nodes.md): a rolling upgrade forgot the old nodes
+- [B474](bugs/B474-leave-on-disk-is-undone.md): a leave that was on disk was undone
+- [B475](bugs/B475-leave-never-spreads-after-a-grant.md): a leave never spread after a grant
+- [B476](bugs/B476-earlier-credential-stands-in.md): an earlier credential stood in for a device
+- [B477](bugs/B477-no-cross-check-on-a-thin-uplink.md): a new node behind a congested uplink checked its list with nobody
+- [B478](bugs/B478-arrival-gap-omits-a-device.md): a client was never told of a second absent device
+- [B479](bugs/B479-reached-all-of-an-old-view.md): `pub` said "reached all" while a device was missing
+- [B480](bugs/B480-join-after-visit.md): `join` after `visit` did nothing
+- [B481](bugs/B481-first-join-is-not-made-again.md): a join that had no view yet was not made again
+- [B482](bugs/B482-no-gap-without-a-position.md): a client that reconnected without a position got no gap
+- [B483](bugs/B483-watch-shows-a-frozen-node.md): `status --watch` showed a frozen node as well
+- [B484](bugs/B484-kept-unknown-on-no-disk.md): `pub --keep` said `unknown` of lines that were on no disk
+- [B485](bugs/B485-register-vouches-for-a-lost-write.md): `resigned` could come for a leave that was on no disk
+- [B486](bugs/B486-damaged-header-loses-the-register.md): one bit in the register's first line lost all of it
+- [B487](bugs/B487-file-reached-before-anybody-had-it.md): `pub --file --min-members 2` succeeded when nobody else had the file
+- [B488](bugs/B488-garbled-keys-replace-each-other.md): two keys in Latin-1 became one
+- [B489](bugs/B489-netcheck-blames-the-relay.md): `netcheck --group` blamed a relay
+- [B490](bugs/B490-leave-with-a-will-unconfirmed.md): a leave with a will was never confirmed
+- [B491](bugs/B491-paused-receiver-dates-late.md): a paused receiver dated a message by the end of its pause
+- [B500](bugs/B500-restarted-node-trusts-first.md): a restarted node sends to a revoked device, beside a node that knows
+- [B501](bugs/B501-returning-node-trusts-first.md): a node that comes back into range talks with a revoked device
+- [B502](bugs/B502-only-peer-hides-its-revocation.md): an only peer hides its revocation on one local network
+- [B503](bugs/B503-withdrawn-person-reads-on.md): a withdrawn person reads later lines and photos
+- [B504](bugs/B504-two-invitations-at-once.md): two invitations at once leave two links
+- [B505](bugs/B505-another-local-user.md): any user of the machine speaks as its node
+- [B506](bugs/B506-replacement-reads-held-messages.md): a replacement reads kept messages from before its enrolment
+- [B507](bugs/B507-kept-send-for-one-view.md): a kept send for one view is read outside it
+- [B508](bugs/B508-narrower-revocation.md): ending a deputy overwrites a wider revocation
+- [B509](bugs/B509-restored-authority-revokes-nothing.md): a restored authority revokes nothing
+- [B510](bugs/B510-restored-authority-issues-a-deaf-device.md): a restored authority issues a device that gets no kept messages
+- [B511](bugs/B511-deputy-blames-the-authority.md): ending a deputy advises revoking the device that was kept
+- [B512](bugs/B512-failed-appoint.md): a failed `appoint` strands its names
+- [B513](bugs/B513-bang-in-the-path.md): the page is 404 under a folder whose name ends in `!`
+- [B514](bugs/B514-stop-during-the-start.md): SIGTERM during a node's start exits with 143
+- [B515](bugs/B515-slow-download-is-cut.md): the page cuts off a download that takes over a minute
+- [B516](bugs/B516-linked-key-stays-open.md): a passphrase leaves a linked key open
+- [B517](bugs/B517-killed-init.md): a killed `ca init` can be neither used nor repeated
+- [B518](bugs/B518-second-copy-not-made-again.md): the second copy of the revocations is not made again
+- [B519](bugs/B519-deputy-is-not-told.md): a deputy is not told that its revocation misses
+- [B520](bugs/B520-issued-again-without-its-store.md): issuing a device again abandons what only it holds
+- [B523](bugs/B523-list-stuck-after-a-heal.md): after most heals, the list of the missing stayed incomplete
+- [B540](bugs/B540-slow-wifi.md): on slow Wi-Fi no site was found, and the uplinks collapsed
+- [B541](bugs/B541-starved-window.md): a starved node was sent far less than it could take
+- [B542](bugs/B542-sealed-again-and-again.md): under overload each view sealed the whole backlog again
+- [B543](bugs/B543-second-relay-over-tcp.md): where UDP was blocked, a second relay was tried a minute late
+- [B544](bugs/B544-key-of-the-night-before.md): after a suspension, a send went out under a key ten hours old
+- [B546](bugs/B546-radios-on-one-subnet.md): thin radios on one subnet were taken for one site
+- [B547](bugs/B547-report-behind-a-greeting.md): a view stalled after a merge
+- [B548](bugs/B548-rate-from-before-a-merge.md): a burst just after a troubled merge kept a site from its key
+- [B570](bugs/B570-pages-of-many-groups.md): a client that joined many groups with backlogs ended its node
+- [B571](bugs/B571-unread-status.md): unread answers to `status` ended the node
+- [B572](bugs/B572-refused-after-a-failed-sync.md): a put or kept send that was `refused` was delivered
+- [B573](bugs/B573-full-store-never-empties.md): a store that had filled its disk could never be emptied
+- [B574](bugs/B574-backup-beside-a-newer-log.md): a backup that was copied back after a kill was corrupted
+- [B575](bugs/B575-restore-under-a-running-node.md): what was confirmed after a restore under a running node was lost
+- [B576](bugs/B576-blind-watcher.md): a watcher missed values after a damaged file was moved away
+- [B577](bugs/B577-early-expiry-without-a-boot-id.md): without a boot id, a disk error expired messages early
+- [B578](bugs/B578-wills-and-a-failing-disk.md): a failing disk lost wills in three ways
+- [B579](bugs/B579-power-cut-after-a-write-error.md): a power cut after a passing write error lost all that was saved since
+- [B580](bugs/B580-read-only-store.md): a sound store on a read-only disk could not be read
+- [B581](bugs/B581-bad-start-forgets-the-store.md): a start that went badly forgot the store, or discarded wills
+- [B582](bugs/B582-damaged-time.md): one wrong bit in the store's clock expired everything
+- [B583](bugs/B583-will-after-a-clean-end.md): a will fired after a clean DISCONNECT on a full disk
+- [B584](bugs/B584-three-ways-round-the-disk-fixes.md): three ways round the fixes of a failing disk
+- [B600](bugs/B600-late-message-expires-early.md): a late MQTT message expired early
+- [B601](bugs/B601-qos-2-backlog-lost.md): a QoS 2 backlog was lost at a restart
+- [B602](bugs/B602-kept-backlog-cut-short.md): a stop of the bridge lost kept messages beyond 16 MiB
+- [B603](bugs/B603-full-session-never-drains.md): a full session never drained
+- [B604](bugs/B604-false-session-present.md): Session Present was 1 for a session that had missed something
+- [B605](bugs/B605-new-publication-overtakes-refused-ones.md): a restart of the node reordered QoS 2
+- [B606](bugs/B606-kept-publication-overtakes.md): `--keep` reordered a client's publications at its own bridge
+- [B607](bugs/B607-cleared-value-stays.md): a subscriber was left with a value that had been cleared
+- [B608](bugs/B608-second-copies.md): a second copy lost its gap mark, and its age
+- [B609](bugs/B609-bridged-broker-hears-itself.md): a bridged Mosquitto heard itself after a crash
+- [B610](bugs/B610-restart-discards-sessions.md): a restart of the bridge discarded stored sessions
+- [B611](bugs/B611-stored-session-undoes-a-leave.md): a stored session undid `harrow leave`
+- [B612](bugs/B612-local-topic-with-a-group-value.md): a local topic ended on a stale value from the group
+- [B615](bugs/B615-view-of-a-frozen-node.md): `$harrow/views` stayed whole while the node was frozen
+- [B617](bugs/B617-faults-of-the-session-fixes.md): the fixes of MQTT sessions lost, reordered and repeated messages
+- [B630](bugs/B630-typed-text-becomes-a-label.md): typed text became a sender and an urgency
+- [B631](bugs/B631-double-tap-deletes-a-line.md): a double tap deleted an unsent line
+- [B632](bugs/B632-photo-goes-to-another-group.md): a photo went to another group
+- [B633](bugs/B633-earlier-line-taken-for-a-twin.md): the page advised letting go of a line that never went
+- [B634](bugs/B634-line-kept-for-nobody.md): a line that was kept for nobody could not be sent again
+- [B635](bugs/B635-page-rejoins-the-wrong-groups.md): after a restart the page undid a leave, or dropped a group
+- [B636](bugs/B636-tabs-overwrite-a-draft.md): two tabs overwrote each other's draft
+- [B637](bugs/B637-unread-counts.md): read lines counted as unread, and an unseen urgent one as read
+- [B638](bugs/B638-stale-doubt-and-zero-minutes.md): "others may be missing" outlasted the doubt, and 20 s was "0 min"
+- [B639](bugs/B639-never-confirmed-of-a-confirmed-line.md): the page said "Never confirmed by bob" of a line that bob had confirmed
+- [B640](bugs/B640-page-drops-kept-lines.md): the page dropped kept lines in three ways
+- [B641](bugs/B641-line-overtakes-a-photo.md): a later line overtook one with a photo
+- [B642](bugs/B642-six-tabs-send-nothing.md): with six tabs open, the page was green and sent nothing
+- [B643](bugs/B643-refused-photo-called-unknown.md): a photo that the node refused was called Unknown
+- [B644](bugs/B644-page-drops-a-key.md): the page dropped a kept message's key
+- [B645](bugs/B645-page-proves-a-revoked-author.md): the page showed a revoked device's kept lines as proved
+- [B646](bugs/B646-page-reads-an-outcome-with-a-later-view.md): the page read an outcome with a later list of the missing
+- [B647](bugs/B647-turned-away-line-ends-unknown.md): a line that the server had turned away ended unknown at its restart
+- [B648](bugs/B648-phone-cuts-a-slow-transfer.md): the phone cut off a slow transfer, and began it again for ever
+- [B660](bugs/B660-acknowledged-before-its-feed.md): A message that was acknowledged while the disk failed came again
+- [B661](bugs/B661-acknowledgements-lost-at-a-stop.md): A polite stop repeated acknowledged messages
+- [B662](bugs/B662-sub-drops-a-told-message.md): `sub` did not show a late message that came after its signal
+- [B663](bugs/B663-gap-hides-a-later-expiry.md): An acknowledged gap hid the later expiry of an earlier message
+- [B664](bugs/B664-two-programs-one-consumer.md): Two Java programs took each other's kept messages
+- [B665](bugs/B665-go-after-cancel.md): A follower that was behind got an expired "go" after its "cancel"
+- [B667](bugs/B667-cursor-names-too-few-feeds.md): After a full disk, a follower was told most live messages again
+- [B668](bugs/B668-inboxes-fill-the-heap.md): Clients' records of kept messages filled the heap
+- [B690](bugs/B690-belong-is-never-answered.md): `belong` was never answered on a device that already belonged
+- [B691](bugs/B691-old-leave-is-repeated.md): a device repeated an old leave, though its later join was on its disk
+- [B693](bugs/B693-pub-at-an-earlier-node.md): `pub` at an earlier node counted a visitor
+- [B696](bugs/B696-double-tap-picks-the-next-group.md): a double tap on a group opened the next one
+- [B697](bugs/B697-restart-locks-invited-people-out.md): a restart of the page locked invited people out of a group
+- [B698](bugs/B698-send-ignored-behind-a-photo.md): a second Send was ignored while a photo was prepared
+- [B699](bugs/B699-tabs-upload-one-photo.md): every tab uploaded the same photo
+- [B706](bugs/B706-second-tab-erases-a-draft.md): typing in a second tab erased the lasting copy of the first tab's draft
