@@ -222,6 +222,8 @@ The reports of the large runs are in [results/](results).
 - [B732](bugs/B732-emptied-outsider-fetches-nothing.md): a device with an emptied disk and no client fetches nothing
 - [B733](bugs/B733-outsider-stays-full.md): a device outside the view goes on calling its disk full
 - [B734](bugs/B734-signed-again-loses-its-place.md): a message that is signed again loses its place and its receipts
+- [B524](bugs/B524-original-misses-its-copy.md): an authority does not revoke what its copy has issued
+- [B525](bugs/B525-short-absence-skips-the-asking.md): a node that was alone for under 5 s does not ask for revocations
 
 ### Ended by receipts, the register or the store
 

@@ -181,6 +181,19 @@ class AskBeforeTrustTest {
     assertThat(told).as("ben is let into the tree").noneMatch(TreeFrame.Lead.class::isInstance);
   }
 
+  @Test
+  @OpenBug(id = "B525", failsWith = "views with ben")
+  void soDoesOneThatWasAloneOnlyForAMoment() {
+    Machine cho = field.add("cho", "camp");
+    form(List.of(cho));
+    field.cut((one, _) -> one == cho);
+    field.awaitView(Promised.SPLIT_US, List.of(cho));
+    ana.revoke(ben);
+    field.run(2 * SECOND);
+
+    meetBenFirst(List.of(cho));
+  }
+
   private void form(List<Machine> others) {
     ana.start().join(GROUP);
     ben.start(ana).join(GROUP);

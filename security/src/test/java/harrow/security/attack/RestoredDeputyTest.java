@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -32,6 +33,25 @@ class RestoredDeputyTest {
   @OpenBug(id = "B521", failsWith = "the replacement is revoked")
   void soDoesAnAuthorityWhoseWholeDiskWasRolledBack(@TempDir Path home) throws IOException {
     assertRevokesAfterRollback(authority, home);
+  }
+
+  @Test
+  @OpenBug(id = "B524", failsWith = "the copy's credential is revoked")
+  void anAuthorityRevokesWhatItsCopyHasIssued(@TempDir Path home) throws IOException {
+    Path original = Files.createTempDirectory(home, "original");
+    Path copy = Files.createTempDirectory(home, "copy");
+    authority.issue("ben", OPS, entropy);
+    CredentialFiles.createCa(original, authority, Optional.empty());
+    try (Stream<Path> files = Files.list(original)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, copy.resolve(file.getFileName()));
+      }
+    }
+    Credential stolen = CredentialFiles.loadCa(copy).issue("ben", OPS, entropy).credential();
+
+    assertThat(CredentialFiles.loadCa(original).revoke("ben").covers(stolen))
+        .as("the copy's credential is revoked")
+        .isTrue();
   }
 
   private void assertRevokesAfterRollback(CertificateAuthority signer, Path home)
