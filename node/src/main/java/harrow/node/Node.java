@@ -95,7 +95,7 @@ public final class Node {
                           listeners.hasRoom(),
                           log),
                       names.unresolved(),
-                      clock.nowUs()),
+                      clock),
               saved -> state.whenSaved(ok -> running.join().submit(_ -> saved.accept(ok))));
       switchboard.useStore(store, settings.identity().authority(), Entropy.system());
       switchboard.keepChats(settings.keptChats()::secondsFor);
@@ -152,7 +152,8 @@ public final class Node {
     }
   }
 
-  private static Protocol engine(Settings settings, World world, int unresolved, long nowUs) {
+  private static Protocol engine(Settings settings, World world, int unresolved, Clock clock) {
+    long nowUs = clock.nowUs();
     Memory loaded = world.state().load();
     List<Address> others =
         loaded.peers().stream().filter(peer -> isAnother(peer, settings)).toList();
@@ -170,7 +171,8 @@ public final class Node {
             unresolved,
             settings.uplink(),
             settings.relay(),
-            settings.metered());
+            settings.metered(),
+            timeOf(clock).asBoot());
     Engine engine = new Engine(own, memory, Entropy.system(), world, nowUs);
     Set<String> taken = Set.copyOf(engine.status(nowUs).revoked());
     long lost =
@@ -203,7 +205,10 @@ public final class Node {
 
   /** A {@link Clock} serves one thread, so the store has its own. */
   private static MachineTime storeTime() {
-    Clock clock = new Clock();
+    return timeOf(new Clock());
+  }
+
+  private static MachineTime timeOf(Clock clock) {
     return MachineTime.of(clock::nowUs, clock.startedMs() * 1000);
   }
 

@@ -7,6 +7,7 @@ import harrow.crypto.Entropy;
 import harrow.crypto.Identity;
 import harrow.crypto.Names;
 import harrow.protocol.api.Address;
+import harrow.protocol.api.Boot;
 import harrow.protocol.api.Bulk;
 import harrow.protocol.api.Effects;
 import harrow.protocol.api.Event;
@@ -58,7 +59,31 @@ public final class Engine implements Protocol {
       int unresolved,
       UplinkRate uplink,
       boolean relay,
-      boolean metered) {
+      boolean metered,
+      Boot boot) {
+    public Settings(
+        Identity identity,
+        Address listen,
+        String site,
+        List<Address> seeds,
+        List<String> signedGroups,
+        int unresolved,
+        UplinkRate uplink,
+        boolean relay,
+        boolean metered) {
+      this(
+          identity,
+          listen,
+          site,
+          seeds,
+          signedGroups,
+          unresolved,
+          uplink,
+          relay,
+          metered,
+          Boot.UNKNOWN);
+    }
+
     public Settings(
         Identity identity,
         Address listen,
@@ -91,12 +116,17 @@ public final class Engine implements Protocol {
 
     public Settings asRelay(boolean on) {
       return new Settings(
-          identity, listen, site, seeds, signedGroups, unresolved, uplink, on, metered);
+          identity, listen, site, seeds, signedGroups, unresolved, uplink, on, metered, boot);
     }
 
     public Settings asMetered(boolean on) {
       return new Settings(
-          identity, listen, site, seeds, signedGroups, unresolved, uplink, relay, on);
+          identity, listen, site, seeds, signedGroups, unresolved, uplink, relay, on, boot);
+    }
+
+    public Settings during(Boot present) {
+      return new Settings(
+          identity, listen, site, seeds, signedGroups, unresolved, uplink, relay, metered, present);
     }
   }
 
@@ -133,6 +163,7 @@ public final class Engine implements Protocol {
     station = new Station(settings.identity, contact, entropy, effects, nowUs);
     station.isRelay = settings.relay;
     station.isMetered = settings.metered;
+    station.boot = settings.boot;
     persistence = new Persistence(station, settings.seeds, memory);
     List<Address> peers = persistence.peersBut(settings.listen);
     knowsPeers = !peers.isEmpty();

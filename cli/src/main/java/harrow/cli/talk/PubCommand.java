@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Phaser;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -39,8 +40,7 @@ import picocli.CommandLine.Parameters;
       "Without MESSAGE, sends each line of standard input.",
       "Names those who are missing from the group, and so did not get it.",
       "Looks for the others for up to 10 s first, and exits 0 only if --min-members hold every message.",
-      "With --keep the missing get it later, so it is enough that this node has saved it for somebody.",
-      "It then exits 3 if this node has yet to learn who belongs to the group."
+      "With --keep the missing get it later, so it is enough that this node has saved it for somebody."
     },
     footerHeading = "%nExamples:%n",
     footer = {
@@ -54,9 +54,6 @@ import picocli.CommandLine.Parameters;
     })
 public final class PubCommand implements Callable<Integer> {
   private static final int RESENDS = 5;
-
-  /** It is not 1, since a script that sent those messages again at once would only repeat them. */
-  private static final int KEPT_FOR_TOO_FEW = 3;
 
   /** What is said of every stable message of a view, until any news but a message is heard. */
   private record Refrain(String view, long news, String words) {}
@@ -139,12 +136,11 @@ public final class PubCommand implements Callable<Integer> {
   private Quorum quorum = new Quorum(1);
   private Duration search = Duration.ZERO;
   private final AtomicLong fellShort = new AtomicLong();
-  private final AtomicLong keptForTooFew = new AtomicLong();
+  private final AtomicBoolean saidListMayBeShort = new AtomicBoolean();
   private final AtomicLong news = new AtomicLong();
   private volatile @Nullable Refrain refrain;
   private volatile @Nullable Thread listener;
   private Event.@Nullable View current;
-  private volatile Roll roll = new Roll(List.of(), absences.latest(""));
   private volatile boolean allConfirmed = true;
 
   @Override
@@ -194,12 +190,6 @@ public final class PubCommand implements Callable<Integer> {
                   Words.count(fellShort.get(), "message"),
                   needed == 2 ? "nobody else in " + group : "fewer than " + needed + " members"));
     }
-    if (keptForTooFew.get() > 0) {
-      System.err.printf(
-          "harrow pub: saved %s before this node had learned who belongs to %s, so any device that it had not heard of is left out%n",
-          Words.count(keptForTooFew.get(), "message"), group);
-      return allConfirmed ? KEPT_FOR_TOO_FEW : 1;
-    }
     return allConfirmed ? 0 : 1;
   }
 
@@ -219,8 +209,7 @@ public final class PubCommand implements Callable<Integer> {
   }
 
   private void count(Event.View present) {
-    roll = new Roll(present.members(), absences.from(group, present.view()));
-    quorum.on(present, roll.absence().passing());
+    quorum.on(present, absences.from(group, present.view()).passing());
   }
 
   private void hear(Event event) {
@@ -276,21 +265,19 @@ public final class PubCommand implements Callable<Integer> {
     }
     open.register();
     if (keep == null) {
-      var _ = client.send(send).thenAccept(outcome -> report(line, new Fate(outcome, null), roll));
+      var _ = client.send(send).thenAccept(outcome -> report(line, new Fate(outcome, null)));
       return;
     }
     var saved =
         key == null ? client.keeping().send(send, keep) : client.keeping().send(send, keep, key);
-    var keptFor = saved.handle((_, _) -> roll);
-    var _ = Fate.ofKept(saved).thenAcceptBoth(keptFor, (fate, then) -> report(line, fate, then));
+    var _ = Fate.ofKept(saved).thenAccept(fate -> report(line, fate));
   }
 
   private void sendFile(Client client, FileSend sent, Saved saved)
       throws IOException, InterruptedException {
-    Roll keptFor = roll;
     Outcome outcome = NodeOption.await(saved.outcome());
     open.register();
-    report(0, new Fate(outcome, saved.id()), keptFor);
+    report(0, new Fate(outcome, saved.id()));
     if (!(outcome instanceof Outcome.Confirmed confirmed) || confirmed.alone()) {
       return;
     }
@@ -303,15 +290,10 @@ public final class PubCommand implements Callable<Integer> {
     }
   }
 
-  private void report(long line, Fate fate, Roll keptFor) {
+  private void report(long line, Fate fate) {
     Outcome outcome = fate.outcome();
     reports.make(
-        () -> {
-          if (fate.id() != null && !keptFor.isWhole(roll)) {
-            keptForTooFew.incrementAndGet();
-          }
-          print(line, outcome, fate.id());
-        },
+        () -> print(line, outcome, fate.id()),
         outcome instanceof Outcome.Confirmed sent
             && !sent.alone()
             && !absences.knowsAllAway(group, outcome));
@@ -363,6 +345,13 @@ public final class PubCommand implements Callable<Integer> {
       result.put("away_complete", complete);
       printer.line(line == 0 ? result : result.put("line", line));
       return;
+    }
+    if (id != null && !complete && !saidListMayBeShort.getAndSet(true)) {
+      complain(
+          0,
+          "harrow pub: this node has yet to learn who belongs to "
+              + group
+              + "; any device that it has not heard of gets the message later, or else a gap");
     }
     String text =
         id == null

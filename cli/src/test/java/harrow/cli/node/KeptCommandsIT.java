@@ -48,10 +48,9 @@ class KeptCommandsIT {
   @Test
   void ordersReachAConvoyAfterPubHasEndedAndItsNodeWasKilled() throws Exception {
     Ended sent = harrow(hq, "one\ntwo\nthree\n", "pub", "ops", "--keep", "24h", "--hold", "5");
-    // It is alone, and so cannot know who has joined since its last visit.
-    assertThat(sent.status()).as(sent.output()).isEqualTo(3);
+    assertThat(sent.status()).as(sent.output()).isZero();
     assertThat(sent.output())
-        .contains("saved 3 messages before this node had learned who belongs to ops")
+        .contains("this node has yet to learn who belongs to ops")
         .contains("line 3: kept: only on this node's disk so far; owed to convoy; id hq.");
     String id = sent.output().replaceAll("(?s).*; id (\\S+).*", "$1");
     assertThat(harrow(hq, "", "receipts", "ops", id))

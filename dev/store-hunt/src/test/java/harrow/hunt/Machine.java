@@ -78,7 +78,9 @@ final class Machine implements Network.Program {
     var store = new InlineStore(disk.store, identity, time, entropy, world.plan.limits());
     drive = new Drive(store, disk, this::clockUs);
     node =
-        new Switchboard(to -> new Engine(settings, disk.memory, entropy, effects(to), clockUs()));
+        new Switchboard(to ->
+            new Engine(
+                settings.during(time.asBoot()), disk.memory, entropy, effects(to), clockUs()));
     node.useStore(drive, identity.authority(), entropy);
     if (role.stays()) {
       node.stayIn(clockUs(), GROUP);

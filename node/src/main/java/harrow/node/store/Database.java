@@ -60,6 +60,10 @@ final class Database {
     exists = !Files.notExists(file);
   }
 
+  long startedUs() {
+    return time.startedUs();
+  }
+
   String boot() {
     return time.boot();
   }

@@ -1,8 +1,12 @@
 package harrow.node.store;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import harrow.protocol.api.Boot;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.UUID;
 import java.util.function.LongSupplier;
 
 /**
@@ -24,6 +28,12 @@ public record MachineTime(
         () -> System.currentTimeMillis() * 1000,
         startedUs == 0 ? "" : readBoot(),
         startedUs);
+  }
+
+  /** The same for an engine that runs on this clock. */
+  public Boot asBoot() {
+    long id = UUID.nameUUIDFromBytes(boot.getBytes(UTF_8)).getMostSignificantBits();
+    return new Boot(boot.isEmpty() ? 0 : id, startedUs);
   }
 
   private static String readBoot() {

@@ -345,6 +345,11 @@ final class SqliteGroup implements GroupStorage {
   }
 
   @Override
+  public long startedUs() {
+    return database.startedUs();
+  }
+
+  @Override
   public long boot() {
     return database.boot().isEmpty() ? 0 : sealer.idOf("boot", database.boot().getBytes(UTF_8));
   }

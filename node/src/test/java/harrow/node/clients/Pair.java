@@ -7,6 +7,7 @@ import harrow.crypto.Entropy;
 import harrow.crypto.Identity;
 import harrow.protocol.Engine;
 import harrow.protocol.api.Address;
+import harrow.protocol.api.Boot;
 import harrow.protocol.api.Effects;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Memory;
@@ -38,6 +39,9 @@ final class Pair {
 
   long nowUs;
   boolean anaPaused;
+
+  /** That of the machine on which the next node starts. */
+  long boot = 1;
 
   /** The time that ana's clock has lost. */
   long anaLostUs;
@@ -151,7 +155,8 @@ final class Pair {
 
   private Switchboard start(Identity identity, int host, int peer, Memory memory) {
     var settings =
-        new Engine.Settings(identity, address(host), "", List.of(address(peer)), List.of());
+        new Engine.Settings(identity, address(host), "", List.of(address(peer)), List.of())
+            .during(new Boot(boot, 0));
     nodes.put(
         address(host),
         new Switchboard(

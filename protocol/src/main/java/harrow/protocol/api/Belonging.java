@@ -15,9 +15,17 @@ import org.jspecify.annotations.Nullable;
  * @param present the members of the latest view, in the order that all of them have
  */
 public record Belonging(
-    Map<String, Integer> generations, Set<String> left, SequencedMap<String, Present> present) {
+    Map<String, Integer> generations,
+    Set<String> left,
+    SequencedMap<String, Present> present,
+    Seniority seniority) {
   public static final Belonging UNKNOWN =
       new Belonging(Map.of(), Set.of(), Collections.emptyNavigableMap());
+
+  public Belonging(
+      Map<String, Integer> generations, Set<String> left, SequencedMap<String, Present> present) {
+    this(generations, left, present, Seniority.UNKNOWN);
+  }
 
   /**
    * A member of the view.

@@ -68,6 +68,22 @@ public final class Recipients {
     return new Recipients(generations);
   }
 
+  /** These, and those whom the addendum gives the message with that number. */
+  public Recipients with(Addendum addendum, long seq) {
+    if (addendum.entries().isEmpty()) {
+      return this;
+    }
+    Map<String, Integer> all = new HashMap<>(generations);
+    addendum
+        .entries()
+        .forEach((name, added) -> {
+          if (added.fromSeq() <= seq) {
+            all.put(name, added.generation());
+          }
+        });
+    return new Recipients(all);
+  }
+
   public Digest id() {
     return id;
   }

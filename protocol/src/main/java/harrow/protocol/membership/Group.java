@@ -390,8 +390,8 @@ public final class Group {
     return belongings.in(viewId(), members());
   }
 
-  private Status.Absence missingFrom(View installed) {
-    return seat.missingFrom(installed);
+  private Status.Absence missingFrom(View installed, List<Member> joiners) {
+    return seat.missingFrom(installed, joiners);
   }
 
   public Status.Absence absence() {

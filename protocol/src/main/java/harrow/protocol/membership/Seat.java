@@ -516,8 +516,8 @@ final class Seat implements Surroundings {
     return rekey.isUnderWay();
   }
 
-  Status.Absence missingFrom(View installed) {
-    return register.onInstalled(installed.label(), installed.roster());
+  Status.Absence missingFrom(View installed, List<Member> joiners) {
+    return register.onInstalled(installed.label(), installed.roster(), joiners);
   }
 
   Status.Absence absence() {

@@ -25,7 +25,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.OptionalLong;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The succession of one member's views: the one installed, and how it gives way to the next. */
@@ -73,9 +73,12 @@ final class Views {
   private List<Origin> origins = List.of();
 
   private final LastMembership before;
-  private final Function<View, Status.Absence> missingFrom;
+  private final BiFunction<View, List<Member>, Status.Absence> missingFrom;
 
-  Views(View.Context context, LastMembership before, Function<View, Status.Absence> missingFrom) {
+  Views(
+      View.Context context,
+      LastMembership before,
+      BiFunction<View, List<Member>, Status.Absence> missingFrom) {
     this.context = context;
     this.before = before;
     this.missingFrom = missingFrom;
@@ -286,7 +289,7 @@ final class Views {
     leavers.or(origin.holding().departed());
     noteSigned(origin.holding().leaves());
     List<String> left = old == null ? List.of() : Roster.labels(leaves.goneForGood(old));
-    List<String> joined = Roster.labels(joinersOf(next));
+    List<Member> joiners = joinersOf(next);
     leaves.onInstalled(next.id(), next.roster(), otherViews());
     origins = List.of();
     previous = old;
@@ -309,9 +312,9 @@ final class Views {
             me.toString(),
             labels,
             movers.size() == labels.size() ? labels : Roster.labels(movers),
-            joined,
+            Roster.labels(joiners),
             left,
-            missingFrom.apply(next),
+            missingFrom.apply(next, joiners),
             next.keyId(),
             next.audit(),
             decided.cause().name().toLowerCase(Locale.ROOT)));

@@ -36,7 +36,8 @@ public final class Belongings {
     if (register == null) {
       register = registrar.open(group).register;
     }
-    long version = register.version() + registrar.otherVersions.version();
+    long version =
+        register.version() + register.joinTimes.version() + registrar.otherVersions.version();
     if (view != viewSeen
         || version != versionSeen
         || (lacksCredentials && station.credentials.arrivals() != arrivalsSeen)) {
@@ -78,7 +79,7 @@ public final class Belongings {
             .map(Registration::device)
             .filter(device -> !generations.containsKey(device))
             .collect(Collectors.toSet());
-    return new Belonging(generations, left, present);
+    return new Belonging(generations, left, present, from.joinTimes.read());
   }
 
   /** H2: an old disk may have brought back the credential that the registered one widens. */

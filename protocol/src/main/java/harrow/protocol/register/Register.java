@@ -62,6 +62,7 @@ final class Register {
   private static final int DIGEST_BYTES = 16;
 
   final String group;
+  final JoinTimes joinTimes;
   private final Station station;
   private final Map<String, Registration> signed = new LinkedHashMap<>();
   private final Map<String, Sighting> sighted = new LinkedHashMap<>();
@@ -75,6 +76,7 @@ final class Register {
   Register(Station station, String group) {
     this.station = station;
     this.group = group;
+    joinTimes = new JoinTimes(station);
   }
 
   /** A membership hears the name of each device whose registration changes. Null ends that. */
@@ -121,6 +123,7 @@ final class Register {
     sighted.computeIfPresent(device, (_, seen) -> seen.isCoveredBy(registration) ? null : seen);
     digest = null;
     version++;
+    joinTimes.onChanged(device, latestJoin(device));
     if (belonged ? !belongs(device) : !isFirst && belongs(device)) {
       turnover.accept(belonged ? -1 : 1);
     }
@@ -135,6 +138,7 @@ final class Register {
         && Arrays.equals(held.encoded(), sighting.encoded()))) {
       sighted.put(device, sighting);
       version++;
+      joinTimes.onChanged(device, latestJoin(device));
     }
   }
 
@@ -253,6 +257,14 @@ final class Register {
     if (sighted.get(device) instanceof Sighting seen && stands(seen) && !isUnproved(seen)) {
       return seen;
     }
+    return signedJoin(device);
+  }
+
+  private @Nullable Sighting latestJoin(String device) {
+    return sighted.get(device) instanceof Sighting seen && stands(seen) ? seen : signedJoin(device);
+  }
+
+  private @Nullable Sighting signedJoin(String device) {
     return signed.get(device) instanceof Registration held && held.isJoin()
         ? Sighting.of(held.credential(), held.serial())
         : null;
@@ -274,7 +286,10 @@ final class Register {
   void onRevocation() {
     if (dropRevoked()) {
       // They are overwritten rather than removed, since the disk only ever adds records.
-      sighted.replaceAll((_, seen) -> isUnproved(seen) ? Sighting.of(seen.credential(), 0) : seen);
+      sighted.values().stream()
+          .filter(this::isUnproved)
+          .toList()
+          .forEach(seen -> put(Sighting.of(seen.credential(), 0)));
     }
   }
 
@@ -283,6 +298,11 @@ final class Register {
     boolean found = signed.values().removeIf(each -> isRevoked(each.credential()));
     found |= sighted.values().removeIf(each -> isRevoked(each.credential()));
     if (found) {
+      joinTimes
+          .read()
+          .others()
+          .keySet()
+          .forEach(each -> joinTimes.onChanged(each, latestJoin(each)));
       digest = null;
       version++;
     }

@@ -198,7 +198,8 @@ public final class RegisterExchange {
   }
 
   /** Who is missing from the view that is being announced. Corrections follow as events. */
-  public Status.Absence onInstalled(String view, Roster installed) {
+  public Status.Absence onInstalled(String view, Roster installed, List<Member> joiners) {
+    register.joinTimes.onInstalled(installed, joiners, own.belongs());
     announced = installed;
     announcedView = view;
     told = absenceFrom(installed);

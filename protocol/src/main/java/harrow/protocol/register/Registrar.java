@@ -34,8 +34,10 @@ public final class Registrar implements Service {
   private static final String OWED = "owed";
   private static final String ENDED = "ended";
   private static final String UNFINISHED = "unfinished";
+  private static final String SINCE = "since";
   private static final String OTHER_VERSIONS = "other-versions";
-  private static final List<String> OF_A_GROUP = List.of(SIGNED, SIGHTED, OWED, ENDED, UNFINISHED);
+  private static final List<String> OF_A_GROUP =
+      List.of(SIGNED, SIGHTED, OWED, ENDED, UNFINISHED, SINCE);
 
   /** One group's register, and the version of it that the disk has been given. */
   private final class Kept {
@@ -46,6 +48,7 @@ public final class Registrar implements Service {
     final Unfinished unfinished;
     final LastMembership last = new LastMembership(station.agenda);
     long savedVersion;
+    long savedJoinTimes;
     List<byte[]> savedOwed = List.of();
     List<byte[]> savedEnd = List.of();
     List<byte[]> savedUnfinished = List.of();
@@ -109,6 +112,9 @@ public final class Registrar implements Service {
     if (kept.register.knows(station.identity.name())) {
       kept.last.presume();
     }
+    restore(
+        table(SINCE, group),
+        record -> kept.register.joinTimes.restore(record, kept.register::belongs));
     restore(table(ENDED, group), kept.last::restore);
     restore(table(OWED, group), kept.own::restore);
     restore(table(UNFINISHED, group), kept.unfinished::restore);
@@ -280,6 +286,11 @@ public final class Registrar implements Service {
         tables.put(table(OWED, register.group), kept.savedOwed);
         tables.put(table(ENDED, register.group), kept.savedEnd);
         tables.put(table(UNFINISHED, register.group), kept.savedUnfinished);
+      }
+      if (kept.savedJoinTimes != register.joinTimes.version()) {
+        kept.savedJoinTimes = register.joinTimes.version();
+        changed = true;
+        tables.put(table(SINCE, register.group), register.joinTimes.records());
       }
       if (kept.savedVersion != register.version()) {
         kept.savedVersion = register.version();

@@ -4,6 +4,7 @@ import harrow.crypto.Entropy;
 import harrow.crypto.Identity;
 import harrow.crypto.RunKey;
 import harrow.protocol.api.Address;
+import harrow.protocol.api.Boot;
 import harrow.protocol.api.Counters;
 import harrow.protocol.api.Effects;
 import harrow.protocol.api.LocalNetwork;
@@ -67,6 +68,9 @@ public final class Station {
 
   /** Whether the operator pays for each byte that crosses the uplink (M1). It is set likewise. */
   public boolean isMetered;
+
+  /** It is set likewise. */
+  public Boot boot = Boot.UNKNOWN;
 
   private final String label;
   private Contact contact;

@@ -1,5 +1,6 @@
 package harrow.protocol.store;
 
+import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.station.Agenda.SECOND;
 
@@ -43,6 +44,9 @@ final class AuthorOrder {
     /** Whether an older build has answered, so that there will be no listing. */
     boolean unlisted;
 
+    /** Whether the listing may lack messages to which this device has yet to be added (H11). */
+    boolean mayBeLeftOut;
+
     /** The first that could not be let through, unless it is this node's own and in flight. */
     @Nullable Feed feed;
 
@@ -64,6 +68,7 @@ final class AuthorOrder {
   private final PostStorage rows;
   private final Feeds feeds;
   private final Arrivals arrivals;
+  private final Omissions omissions;
 
   /** The time of each author's latest message that has been let through. */
   private final Map<String, Long> releasedUs = new HashMap<>();
@@ -82,6 +87,7 @@ final class AuthorOrder {
       Reach reach,
       Feeds feeds,
       Arrivals arrivals,
+      Omissions omissions,
       Consumer<String> beforeHole) {
     this.beforeHole = beforeHole;
     this.self = self;
@@ -89,6 +95,7 @@ final class AuthorOrder {
     this.records = records;
     this.feeds = feeds;
     this.arrivals = arrivals;
+    this.omissions = omissions;
     rows = records.shelf.posts();
     feeds.all().forEach(feed -> releasedUs.merge(feed.author.name(), feed.releasedUs, Math::max));
     for (long key : rows.feedsWithWaiting()) {
@@ -164,6 +171,10 @@ final class AuthorOrder {
     if (waits.get(author) instanceof Wait wait) {
       wait.listing = listing;
       wait.unlisted = listing == null;
+      wait.mayBeLeftOut =
+          listing != null
+              && listing.omittedAgeMs() != Listing.NONE_OMITTED
+              && omissions.mayHaveBelonged(author, records.nowUs() - listing.omittedAgeMs() * MS);
       stirred.add(author);
     }
   }
@@ -203,6 +214,7 @@ final class AuthorOrder {
     boolean hasAll =
         nowUs >= endUs
             || (reach.hasAllOf(author, wait.sinceView)
+                && !omissions.awaits(author)
                 && (present || author.equals(self) || reach.isSteady()));
     if ((stirred.remove(author)
             || (wait.feed != null && isNext(wait, releasedUs(author), wait.timeUs, hasAll)))
@@ -236,7 +248,7 @@ final class AuthorOrder {
     }
     return wait.listing instanceof Listing listing
         && listing.showsNoneBetween(lastUs, timeUs)
-        && (listing.whole() || hasAll);
+        && ((listing.whole() && !wait.mayBeLeftOut) || hasAll);
   }
 
   /** Returns whether it has stopped only to give other work its turn. */

@@ -1,7 +1,7 @@
 package harrow.protocol.store;
 
 import harrow.protocol.api.Belonging;
-import harrow.protocol.kept.Digest;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,24 +33,23 @@ final class Bypass {
       return chosen;
     }
     long nowUs = posts.records.nowUs();
-    List<Digest> lists =
-        posts.feeds.all().stream()
-            .filter(feed -> posts.feeds.isOffered(feed, nowUs))
-            .map(feed -> feed.header.recipients())
-            .distinct()
-            .toList();
-    for (Digest list : lists) {
-      Predicate<String> admitted = member -> entitlement.admits(list, member);
-      if (!entitlement.lists(list, self, me.generation())) {
+    Set<List<Object>> seen = new HashSet<>();
+    for (Feed feed : posts.feeds.all()) {
+      Predicate<String> admitted = member -> entitlement.firstAdmitted(feed, member) == 1;
+      if (!posts.feeds.isOffered(feed, nowUs)
+          || !seen.add(List.of(feed.header.recipients(), feed.extent.addendum.fingerprint()))
+          || !posts.mayHold(feed)) {
         continue;
       }
       // An author that is only passing is given nothing, but has something to give.
       boolean isTop =
           parent.isEmpty() || unsound.contains(parent)
-              ? !entitlement.admitsAll(list)
+              ? !present.keySet().stream().allMatch(admitted)
               : !admitted.test(parent);
       if (isTop
-          || guests.stream().anyMatch(guest -> entitlement.lists(list, guest, Integer.MAX_VALUE))) {
+          || guests.stream()
+              .anyMatch(guest ->
+                  entitlement.firstFor(feed, guest, Integer.MAX_VALUE) != Entitlement.NONE)) {
         List<String> all = present.keySet().stream().filter(admitted).toList();
         List<String> near =
             present.entrySet().stream()

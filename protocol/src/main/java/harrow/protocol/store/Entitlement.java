@@ -1,6 +1,7 @@
 package harrow.protocol.store;
 
 import harrow.protocol.api.Belonging;
+import harrow.protocol.kept.Addendum;
 import harrow.protocol.kept.Digest;
 import harrow.protocol.kept.Recipients;
 import java.util.LinkedHashMap;
@@ -17,6 +18,9 @@ final class Entitlement {
 
   /** Overflow forgets them all, and the lists are read again. */
   private static final int MAX_ANSWERS = 16 << 10;
+
+  /** It is beyond the number of any message. */
+  static final long NONE = Long.MAX_VALUE;
 
   private record Question(Digest list, String name) {}
 
@@ -95,21 +99,40 @@ final class Entitlement {
                 : new Listed(-1, false));
   }
 
-  boolean admitsAll(Digest id) {
-    return belonging().present().keySet().stream().allMatch(member -> admits(id, member));
+  /** The first of the feed's messages that is for that device, by its list or its addendum. */
+  long firstFor(Feed feed, String name, int generation) {
+    if (lists(feed.header.recipients(), name, generation)) {
+      return 1;
+    }
+    return feed.extent.addendum.entries().get(name) instanceof Addendum.Entry added
+            && generation >= added.generation()
+            && !records.authors.isRevoked(name, added.generation())
+        ? added.fromSeq()
+        : NONE;
   }
 
-  /**
-   * Whether a member of the view, or a device outside it (H10), is listed and has not left since.
-   */
-  boolean admits(Digest id, String member) {
-    if (!belonging().present().containsKey(member)) {
-      return !belonging().left().contains(member)
-          && lists(id, member, outsiders.generationOf(member));
+  boolean admits(Feed feed, String member) {
+    return firstAdmitted(feed, member) != NONE;
+  }
+
+  /** The same for a member of the view, or a device outside it (H10), unless it has left since. */
+  long firstAdmitted(Feed feed, String member) {
+    if (!(belonging().present().get(member) instanceof Belonging.Present present)) {
+      return belonging().left().contains(member)
+          ? NONE
+          : firstFor(feed, member, outsiders.generationOf(member));
     }
-    return belonging().present().get(member) instanceof Belonging.Present present
-        && (belonging().generations().containsKey(member) || listed(id, member).isVisitor)
-        && lists(id, member, present.generation());
+    return belonging().generations().containsKey(member)
+            || listed(feed.header.recipients(), member).isVisitor
+        ? firstFor(feed, member, present.generation())
+        : NONE;
+  }
+
+  /** Those whom that message is for, or null if the list cannot be read. */
+  @Nullable Recipients recipientsOf(Feed feed, long seq) {
+    return find(feed.header.recipients()) instanceof Recipients list
+        ? list.with(feed.extent.addendum, seq)
+        : null;
   }
 
   /** Whether a listed device should still get the list's messages. */

@@ -27,6 +27,7 @@ final class Feed {
   final FeedHeader header;
   final Credential author;
   final Digest id;
+  final Extent extent = new Extent();
 
   /** The messages that are on this disk, or came and have expired or been replaced since. */
   final Spans had = new Spans();
@@ -146,14 +147,16 @@ final class Feed {
     sum ^= mix(id.low() + seq);
   }
 
-  /** A neighbour that may not have its messages compares only whether it knows of the feed. */
+  /** A neighbour that may not have its messages compares only how far it knows the feed to go. */
   long fingerprint(boolean withMessages) {
-    return withMessages ? fingerprintOfNone(expiredSeq) ^ sum : id.high();
+    return withMessages
+        ? fingerprintOfNone(expiredSeq) ^ sum
+        : id.high() ^ extent.addendum.fingerprint() ^ mix(id.low() * extent.lastSeq);
   }
 
   /** That of a copy without messages, of which that one is the last to have gone. */
   long fingerprintOfNone(long goneSeq) {
-    return id.high() ^ mix(id.low() - goneSeq);
+    return id.high() ^ mix(id.low() - goneSeq) ^ extent.addendum.fingerprint();
   }
 
   /** SplitMix64's finalizer. */
@@ -175,12 +178,13 @@ final class Feed {
         .id(sum)
         .number(expiredSeq)
         .number(mournedSeq);
-    return out.number(lostArrival)
+    out.number(lostArrival)
         .number(lostUnreadArrival)
         .id(activeUs + epochUs)
         .flag(draft)
-        .number(isRecounted ? RECOUNTED : 1)
-        .toBytes();
+        .number(isRecounted ? RECOUNTED : 1);
+    extent.write(out, epochUs);
+    return out.toBytes();
   }
 
   static Feed read(Reader in, String group, Authors authors, long epochUs) {
@@ -200,7 +204,8 @@ final class Feed {
     feed.activeUs = in.id() - epochUs;
     feed.draft = in.flag();
     feed.isOfFormat2 = in.remaining() == 0;
-    feed.isRecounted = in.skips(RECOUNTED);
+    feed.isRecounted = !feed.isOfFormat2 && in.number() == RECOUNTED;
+    feed.extent.read(in, epochUs);
     return feed;
   }
 }

@@ -1,9 +1,11 @@
 package harrow.protocol.store;
 
+import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.SECOND;
 import static harrow.protocol.wire.MalformedException.require;
 
 import harrow.crypto.Credential;
+import harrow.protocol.kept.Addendum;
 import harrow.protocol.kept.Digest;
 import harrow.protocol.kept.FeedHeader;
 import harrow.protocol.kept.Post;
@@ -96,12 +98,27 @@ final class FeedIntake {
       feed.activeUs = Math.max(feed.activeUs, activeUs);
       posts.feeds.touch(feed);
     }
+    boolean goesFurther = in.remaining() > 0 && onExtent(feed, in);
     if (posts.mayHold(feed)) {
       posts.onExpired(feed, expiredSeq);
     }
-    return before != feed.fingerprint(true) || wasDormant != feed.isDormant(nowUs)
+    return goesFurther || before != feed.fingerprint(true) || wasDormant != feed.isDormant(nowUs)
         ? Effect.GAIN
         : Effect.NONE;
+  }
+
+  /** Returns whether a device that may not hold the feed has news of it to pass on (H11). */
+  private boolean onExtent(Feed feed, Reader in) {
+    Posts posts = kept.posts();
+    boolean isNews =
+        feed.extent.reach(
+            in.upTo(Spans.MAX_SEQ), posts.records.nowUs() - LiveRecord.readAgeMs(in) * MS);
+    var _ = posts.amendments.take(feed, new Addendum(in.blob()));
+    if (isNews) {
+      posts.feeds.touch(feed);
+      posts.omissions.onNews(feed);
+    }
+    return isNews && !posts.mayHold(feed);
   }
 
   /** A message that {@code continues} the last one is written as its difference from it. */

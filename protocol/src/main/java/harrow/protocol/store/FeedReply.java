@@ -2,6 +2,7 @@ package harrow.protocol.store;
 
 import static harrow.protocol.station.Agenda.SECOND;
 
+import harrow.protocol.kept.Addendum;
 import harrow.protocol.kept.Digest;
 import harrow.protocol.kept.FeedHeader;
 import harrow.protocol.kept.Post;
@@ -31,6 +32,9 @@ final class FeedReply {
   /** The lists of recipients that the asker has, by the low halves of their ids. */
   private final Set<Long> lists = new HashSet<>();
 
+  /** The same for addenda, by their fingerprints. */
+  private final Set<Long> addenda = new HashSet<>(Set.of(Addendum.NONE.fingerprint()));
+
   /** It is written once it is known whether the next message can prove it. */
   private @Nullable HeldPost pending;
 
@@ -48,6 +52,7 @@ final class FeedReply {
   /** Returns whether the answer is whole. */
   boolean answer(Query.Follow query) {
     lists.addAll(query.lists());
+    addenda.addAll(query.addenda());
     Map<Digest, Holding> held = new HashMap<>();
     for (Holding holding : query.held()) {
       held.put(holding.feed(), holding);
@@ -66,21 +71,32 @@ final class FeedReply {
   }
 
   private boolean answer(Feed feed, @Nullable Holding theirs) {
-    boolean entitled = posts.feeds.entitlement.admits(feed.header.recipients(), asker);
+    long firstSeq = posts.feeds.entitlement.firstAdmitted(feed, asker);
+    boolean entitled = firstSeq != Entitlement.NONE;
     Spans lacking =
         feed.count > 0 && posts.feeds.mayGive(feed, asker) ? feed.had.copy() : new Spans();
     lacking.removeAll(theirs == null ? new Spans() : theirs.unwanted());
     lacking.removeAll(comingLive.getOrDefault(feed.id, new Spans()));
     feed.inFlight.forEach(lacking::remove);
+    if (entitled && firstSeq > 1) {
+      lacking.remove(1, firstSeq - 1);
+    }
+    boolean lacksAddendum = !addenda.contains(feed.extent.addendum.fingerprint());
     long expiredSeq = entitled ? posts.feeds.lastGone(feed) : 0;
     if (theirs == null) {
       introduce(feed);
-    } else if (lacking.isEmpty() && expiredSeq <= theirs.expiredSeq() && !theirs.dormant()) {
+    } else if (entitled
+        && !lacksAddendum
+        && lacking.isEmpty()
+        && expiredSeq <= theirs.expiredSeq()
+        && !theirs.dormant()) {
       return true;
     }
     Writer state = new Writer(32).u8(Reply.FEED);
     feed.id.write(state);
-    reply.part(state.number(expiredSeq).number(feed.idleUs(nowUs) / SECOND));
+    state.number(expiredSeq).number(feed.idleUs(nowUs) / SECOND);
+    feed.extent.tell(state, nowUs, lacksAddendum);
+    reply.part(state);
     for (long from = lacking.nextPresent(0); from <= lacking.last(); ) {
       long to = lacking.firstAbsent(from);
       if (reply.isFull()) {

@@ -158,6 +158,11 @@ final class Feeds {
         : null;
   }
 
+  void onAmended(Feed feed) {
+    version++;
+    touch(feed);
+  }
+
   void touch(Feed feed) {
     changed.add(feed);
   }
@@ -214,7 +219,7 @@ final class Feeds {
   }
 
   boolean mayGive(Feed feed, String neighbour) {
-    return !isVoid(feed) && entitlement.admits(feed.header.recipients(), neighbour);
+    return !isVoid(feed) && entitlement.admits(feed, neighbour);
   }
 
   /** It is the same at both ends if neither has anything for the other. */
@@ -223,7 +228,7 @@ final class Feeds {
     long sum = 0;
     for (Feed feed : in(range)) {
       if (isOffered(feed, nowUs)) {
-        boolean admitted = entitlement.admits(feed.header.recipients(), neighbour);
+        boolean admitted = entitlement.admits(feed, neighbour);
         sum ^=
             admitted && isVoid(feed)
                 ? feed.fingerprintOfNone(lastGone(feed))
@@ -265,7 +270,11 @@ final class Feeds {
             held.stream().map(feed -> Holding.of(feed, fromSeq, nowUs)).toList(),
             lists,
             reached,
-            true);
+            true,
+            held.stream()
+                .map(feed -> feed.extent.addendum.fingerprint())
+                .filter(each -> each != 0)
+                .toList());
     return held.size() > 1 && query.encode().length > Query.MAX_ASK_BYTES / 4 ? null : query;
   }
 
@@ -277,7 +286,7 @@ final class Feeds {
     return messages;
   }
 
-  /** Grows whenever a feed comes or goes. */
+  /** Grows whenever a feed comes, goes or gains recipients. */
   long version() {
     return version;
   }

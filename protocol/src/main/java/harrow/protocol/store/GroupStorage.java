@@ -64,6 +64,9 @@ public interface GroupStorage {
   /** Tells this start of the machine from any other, or is 0 if nothing does. */
   long boot();
 
+  /** The machine's uptime when {@link Storage#nowUs} was 0. */
+  long startedUs();
+
   /** The ids of the notes of one kind. A note is private to this node, and is never exchanged. */
   List<Long> notes(int kind);
 

@@ -1,5 +1,7 @@
 package harrow.protocol.store;
 
+import static harrow.protocol.station.Agenda.SECOND;
+
 import harrow.protocol.kept.Digest;
 import harrow.protocol.kept.Post;
 import harrow.protocol.wire.Reader;
@@ -39,5 +41,10 @@ record HeldPost(
 
   long leftUs(long nowUs) {
     return overdue ? 0 : Math.max(0, row.dueUs() - nowUs);
+  }
+
+  /** A time by which it had been sent. Only at its author, and within one boot, is it exact. */
+  long sentByUs() {
+    return row.dueUs() - post.body().keepS() * SECOND;
   }
 }

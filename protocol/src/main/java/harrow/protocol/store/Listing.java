@@ -10,10 +10,14 @@ import java.util.TreeSet;
  * to go out included (H6).
  *
  * @param whole whether the author has caught up, and so knows that its disk lacks none
+ * @param omittedAgeMs the age of its last message whose list leaves that member out (H11)
  */
-record Listing(long afterUs, long upToUs, boolean whole, NavigableSet<Long> times) {
+record Listing(
+    long afterUs, long upToUs, boolean whole, NavigableSet<Long> times, long omittedAgeMs) {
   /** So many fit a piece. */
   private static final int MAX_TIMES = 128;
+
+  static final long NONE_OMITTED = LiveRecord.MAX_AGE_MS;
 
   record Question(String asker, long afterUs, long upToUs) {
     void write(Writer out) {
@@ -28,7 +32,15 @@ record Listing(long afterUs, long upToUs, boolean whole, NavigableSet<Long> time
   static Listing of(Posts posts, String self, Question asked, boolean whole) {
     NavigableSet<Long> times = new TreeSet<>();
     long upToUs = asked.upToUs;
+    long omittedAgeMs = NONE_OMITTED;
     for (Feed feed : posts.feeds.of(self)) {
+      long firstSeq = posts.feeds.entitlement.firstAdmitted(feed, asked.asker);
+      if (!feed.isFile()
+          && firstSeq > 1
+          && feed.extent.lastSeq > 0
+          && feed.latestUs > asked.afterUs) {
+        omittedAgeMs = Math.min(omittedAgeMs, feed.extent.ageMs(posts.records.nowUs()));
+      }
       if (!feed.isFile()
           && feed.count > 0
           && feed.latestUs > asked.afterUs
@@ -40,7 +52,7 @@ record Listing(long afterUs, long upToUs, boolean whole, NavigableSet<Long> time
             afterUs,
             Math.min(upToUs, feed.latestUs),
             row -> {
-              if (willCome(posts, HeldPost.of(feed, row))) {
+              if (row.seq() >= firstSeq && willCome(posts, HeldPost.of(feed, row))) {
                 times.add(row.timeUs());
               }
               return times.size() <= most;
@@ -50,7 +62,7 @@ record Listing(long afterUs, long upToUs, boolean whole, NavigableSet<Long> time
         upToUs = times.removeLast() - 1;
       }
     }
-    return new Listing(asked.afterUs, upToUs, whole, times);
+    return new Listing(asked.afterUs, upToUs, whole, times, omittedAgeMs);
   }
 
   private static boolean willCome(Posts posts, HeldPost held) {
@@ -74,15 +86,26 @@ record Listing(long afterUs, long upToUs, boolean whole, NavigableSet<Long> time
       out.number(timeUs - lastUs);
       lastUs = timeUs;
     }
+    if (omittedAgeMs != NONE_OMITTED) {
+      out.number(omittedAgeMs);
+    }
   }
 
   static Listing read(Reader in) {
-    Listing listing = new Listing(in.number(), in.number(), in.flag(), new TreeSet<>());
+    Listing listing =
+        new Listing(in.number(), in.number(), in.flag(), new TreeSet<>(), NONE_OMITTED);
     long timeUs = listing.afterUs;
     for (int left = in.upTo(MAX_TIMES); left > 0; left--) {
       timeUs += in.number();
       listing.times.add(timeUs);
     }
-    return listing;
+    return in.remaining() == 0
+        ? listing
+        : new Listing(
+            listing.afterUs,
+            listing.upToUs,
+            listing.whole,
+            listing.times,
+            LiveRecord.readAgeMs(in));
   }
 }

@@ -171,6 +171,7 @@ public final class PostWriter {
                 instanceof Recipients list) {
           Open to = feeds.computeIfAbsent(list.id(), _ -> begin(FeedHeader.Kind.KEYED, list));
           to.feed.isReissue = true;
+          to.feed.extent.boot = 0;
           append(to, new Body(was.payload(), leftS, was.key(), was.file()), held.post().sentUs());
         }
       }
@@ -259,6 +260,7 @@ public final class PostWriter {
       if (last.feed.header.kind() == kind
           && last.feed.header.recipients().equals(list.id())
           && isKnown(last)
+          && last.feed.extent.addendum.entries().isEmpty()
           && last.lastSeq < Spans.MAX_SEQ) {
         return last;
       }
@@ -282,6 +284,7 @@ public final class PostWriter {
             FeedHeader.sign(me.get(), group, kind, posts.rows.random(), wallUs(), list.id()),
             me.get().credential());
     feed.isOfThisRun = true;
+    feed.extent.boot = posts.records.shelf.boot();
     feed.draft = kind == FeedHeader.Kind.FILE;
     feed.activeUs = posts.records.nowUs();
     if (!posts.feeds.add(feed, list, 1)) {

@@ -34,6 +34,8 @@ final class Posts {
   final Arrivals arrivals;
   final AuthorOrder order;
   final Keys keys;
+  final Amendments amendments;
+  final Omissions omissions;
   private final Replicas.Context context;
   private final Reach reach;
 
@@ -60,9 +62,11 @@ final class Posts {
         new Feeds(records, new Entitlement(records, belonging, reach.outsiders), context.limits());
     arrivals = new Arrivals(records.shelf);
     keys = new Keys(records);
+    amendments = new Amendments(context, this);
+    omissions = new Omissions(context.identity().name(), this, reach);
     order =
         new AuthorOrder(
-            context.identity().name(), records, reach, feeds, arrivals, this::raiseGaps);
+            context.identity().name(), records, reach, feeds, arrivals, omissions, this::raiseGaps);
     dueUs = rows.nextDueUs();
     feeds.all().forEach(feed -> records.clock.follow(feed.latestUs));
     feeds.all().stream()
@@ -72,12 +76,25 @@ final class Posts {
 
   /** Whether this device is among a feed's recipients. */
   boolean mayHold(Feed feed) {
+    return firstToHold(feed) != Entitlement.NONE;
+  }
+
+  long firstToHold(Feed feed) {
+    return feeds.entitlement.firstFor(feed, context.identity().name(), ownGeneration());
+  }
+
+  /** Whether its author knew of this device from the start. */
+  boolean isListed(Feed feed) {
+    return feeds.entitlement.lists(
+        feed.header.recipients(), context.identity().name(), ownGeneration());
+  }
+
+  private int ownGeneration() {
     Credential me = context.identity().credential();
-    int generation =
-        feeds.entitlement.belonging().present().get(me.name()) instanceof Belonging.Present listed
-            ? listed.generation()
-            : me.generation();
-    return feeds.entitlement.lists(feed.header.recipients(), me.name(), generation);
+    return feeds.entitlement.belonging().present().get(me.name())
+            instanceof Belonging.Present listed
+        ? listed.generation()
+        : me.generation();
   }
 
   /**
@@ -88,7 +105,7 @@ final class Posts {
     if (feed.had.contains(post.seq())) {
       return true;
     }
-    if (!mayHold(feed) || records.authors.isRevoked(feed.author)) {
+    if (post.seq() < firstToHold(feed) || records.authors.isRevoked(feed.author)) {
       return false;
     }
     if (feeds.lackOfRoom(feed.author.name(), post.body().payload().bytes().length, SLACK)
@@ -112,6 +129,9 @@ final class Posts {
     String author = feed.author.name();
     String key = Keys.of(feed, post);
     feed.had.add(post.seq());
+    long ageUs = Math.max(0, post.body().keepS() * SECOND - leftUs);
+    var _ = feed.extent.reach(post.seq(), records.nowUs() - ageUs);
+    amendments.onMessage(feed);
     reach.outsiders.onChanged();
     feed.latestUs = Math.max(feed.latestUs, post.timeUs());
     records.clock.follow(post.timeUs());
@@ -259,7 +279,8 @@ final class Posts {
   /** Does what is due, and returns when more will be. */
   long advance() {
     long nowUs = records.nowUs();
-    long nextUs = order.advance();
+    owesOffer |= amendments.advance();
+    long nextUs = Math.min(omissions.advance(), order.advance());
     nextUs = feeds.notes.sweep() ? nowUs : nextUs;
     dueUs = Math.min(dueUs, order.takeDueUs());
     if (nowUs >= Math.max(dueUs, sweepUs)) {
@@ -321,7 +342,8 @@ final class Posts {
     if (feed.equals(feeds.find(feed.key()))) {
       // The other holes of a keyed feed may be messages that were replaced.
       boolean keyed = feed.header.kind() == FeedHeader.Kind.KEYED;
-      if (feed.had.firstAbsent(keyed ? feed.expiredSeq : feed.mournedSeq + 1) <= feed.expiredSeq) {
+      long fromSeq = keyed ? feed.expiredSeq : feed.mournedSeq + 1;
+      if (feed.had.firstAbsent(Math.max(fromSeq, feed.extent.ownFromSeq)) <= feed.expiredSeq) {
         feed.onLost(arrivals.next(true), true);
       }
       feed.mournedSeq = feed.expiredSeq;

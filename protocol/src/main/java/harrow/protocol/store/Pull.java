@@ -296,6 +296,7 @@ final class Pull {
       noteGain(records.merge(new Held(record, author, bornUs)));
       if (Keys.isTombstone(record.content())) {
         kept.posts().onFetchedTombstone(author);
+        kept.posts().amendments.onFetched(record.content());
       }
     }
   }

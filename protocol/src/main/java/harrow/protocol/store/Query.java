@@ -35,13 +35,15 @@ sealed interface Query {
    * @param lists some lists of recipients that the asker has, by the low halves of their ids
    * @param reached how far the asker has delivered its view
    * @param takesVoid false from a build that would refuse the header of a revoked author
+   * @param addenda the fingerprints of those that the asker has for these feeds
    */
   record Follow(
       Range range,
       List<Holding> held,
       List<Long> lists,
       RecentlyLive.Place reached,
-      boolean takesVoid)
+      boolean takesVoid,
+      List<Long> addenda)
       implements Query {
     /** So many take about half a packet, and save the round trip of a comparison. */
     static final int MAX_FEEDS = 32;
@@ -63,6 +65,7 @@ sealed interface Query {
               .number(follow.reached.view())
               .number(follow.reached.seq())
               .flag(follow.takesVoid)
+              .list(follow.addenda, (each, to) -> to.id(each))
               .toBytes();
     };
   }
@@ -75,7 +78,8 @@ sealed interface Query {
           in.list(Follow.MAX_FEEDS, Holding::read),
           in.list(Follow.MAX_LISTS, Reader::id),
           new RecentlyLive.Place(in.number(), in.number()),
-          in.skips(1));
+          in.skips(1),
+          in.remaining() > 0 ? in.list(Follow.MAX_FEEDS, Reader::id) : List.of());
     }
     if (!in.flag()) {
       return new Fetch(range, in.list(MAX_ITEMS + 1, Item::read));

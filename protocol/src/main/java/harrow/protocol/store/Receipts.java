@@ -88,7 +88,7 @@ public final class Receipts {
     Tally tally = new Tally(new ArrayList<>(), new ArrayList<>(), new TreeMap<>());
     Recipients list =
         Objects.requireNonNullElse(
-            posts.feeds.entitlement.find(feed.header.recipients()), new Recipients(Map.of()));
+            posts.feeds.entitlement.recipientsOf(feed, id.seq()), new Recipients(Map.of()));
 
     for (String device : list.names()) {
       long partsHeld = parts == null ? 0 : storedBy(parts, device).size();
@@ -159,7 +159,7 @@ public final class Receipts {
     Entitlement entitlement = posts.feeds.entitlement;
     if (posts.feeds.find(id) instanceof Feed feed
         && !receipt.device().equals(self)
-        && entitlement.admits(feed.header.recipients(), receipt.device())
+        && entitlement.admits(feed, receipt.device())
         && entitlement.belonging().credentialOf(receipt.device()) instanceof Credential device
         && receipt.isSignedBy(device, id)) {
       if (signed.add(feed, device.name(), device.generation(), receipt.stored())) {
@@ -254,7 +254,7 @@ public final class Receipts {
         member -> {
           if (!(all || neighbours.contains(member))
               || member.equals(self)
-              || !posts.feeds.entitlement.admits(feed.header.recipients(), member)) {
+              || !posts.feeds.entitlement.admits(feed, member)) {
             return false;
           }
           Spans lacking = wanted.copy();

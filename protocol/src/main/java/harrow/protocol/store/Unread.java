@@ -162,7 +162,7 @@ public final class Unread {
 
   /** Whether a reader with those numbers has lost nothing by the feed's expiries. */
   static boolean coversExpired(Spans numbers, Feed feed) {
-    return numbers.firstAbsent(1)
+    return numbers.firstAbsent(feed.extent.ownFromSeq)
         > Math.max(
             feed.expiredSeq, feed.header.kind() == FeedHeader.Kind.KEYED ? feed.had.last() : 0);
   }

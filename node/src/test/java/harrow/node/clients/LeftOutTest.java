@@ -1,0 +1,283 @@
+package harrow.node.clients;
+
+import static harrow.node.clients.Pair.GROUP;
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.crypto.Entropy;
+import harrow.node.clients.Pair.Client;
+import harrow.node.store.InlineStore;
+import harrow.node.store.MachineTime;
+import harrow.protocol.api.Payload;
+import harrow.protocol.kept.MessageId;
+import harrow.protocol.store.Had;
+import harrow.protocol.store.Kept;
+import harrow.protocol.store.Limits;
+import harrow.protocol.store.PostReader;
+import harrow.protocol.store.Unread;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** H11: cy keeps messages while it is cut off, and dan first joins on the other side. */
+class LeftOutTest {
+  private static final long HOUR_US = 3600 * SECOND;
+  private static final String GAP = "gap [cy]";
+
+  private final Pair net = new Pair();
+  private final Map<String, InlineStore> disks = new HashMap<>();
+  private final Switchboard dan = net.add("dan");
+  private Switchboard cy = net.add("cy");
+  @TempDir private Path directory;
+  private Client author;
+  private long authorsErrorUs;
+
+  @BeforeEach
+  void split() {
+    useDisk(net.ana, "ana");
+    useDisk(dan, "dan");
+    useDisk(cy, "cy");
+    net.join(net.ana);
+    author = net.join(cy);
+    author.awaitMembers(2);
+    pass(6);
+    net.cutOff.add(cy);
+    author.awaitMembers(1);
+  }
+
+  @AfterEach
+  void closeDisks() {
+    disks.values().forEach(InlineStore::close);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-HOUR_US, 0, HOUR_US})
+  void itGetsWhatWasSentAfterItsJoinAndNothingEarlierWhateverTheClocksSay(long errorUs) {
+    authorsErrorUs = errorUs;
+    keep("before");
+    Client reader = arrive();
+    MessageId id = keep("after");
+    heal();
+
+    assertThat(toldTo(reader)).containsExactly("after");
+
+    assertThat(kept("cy").receipts().of(id).stored()).containsExactly("ana", "cy", "dan");
+  }
+
+  @Test
+  void oneThatJoinedAfterTheSendGetsNeitherItNorAGap() {
+    authorsErrorUs = HOUR_US;
+    keep("before");
+    Client reader = arrive();
+    heal();
+
+    assertThat(toldTo(reader)).isEmpty();
+  }
+
+  @Test
+  void norDoesOneThatJoinsTheAuthorAmidKeptMessages() {
+    heal();
+    keep("before");
+    Client reader = follow();
+    while (author.await(Notice.View.class).view().members().size() < 3) {
+      author.ask(keeping("amid", 3600, null));
+      net.runFor(5 * MS);
+    }
+    pass(15);
+
+    assertThat(toldTo(reader)).containsOnly("amid");
+  }
+
+  @Test
+  void aLaterMessageWaitsForIt() {
+    Client reader = arrive();
+    keep("go");
+    net.cutOff.clear();
+    author.awaitMembers(3);
+    keep("cancel");
+    pass(15);
+
+    assertThat(toldTo(reader)).containsExactly("go", "cancel");
+  }
+
+  @Test
+  void aVehicleCanCarryBothTheWordAndTheMessage() {
+    Client reader = arrive();
+    keep("order");
+    net.apart.add(Set.of(cy, dan));
+    for (Switchboard away : List.of(dan, cy)) {
+      net.cutOff.clear();
+      net.cutOff.add(away);
+      pass(20);
+    }
+
+    assertThat(toldTo(reader)).containsExactly("order");
+  }
+
+  @Test
+  void aFileComesWithItsMessage() {
+    arrive();
+    var part = new Request.Send(GROUP, "part", new Payload(new byte[1000], false));
+    author.ask(new Request.ForStore(new KeptRequest.Upload(part, "map", 0, 3600)));
+    MessageId id =
+        keep(keeping("map", 3600, new KeptRequest.File("map", "map", 1000, new byte[32])));
+    heal();
+
+    assertThat(kept("dan").reader().file(id, 0).bytes()).hasSize(1000);
+  }
+
+  @Test
+  void theExpiryOfAnEarlierMessageIsNoLossToIt() {
+    keep(keeping("before", 45, null));
+    Client reader = arrive();
+    Had had = new Had();
+    had.add(keep(keeping("after", 45, null)));
+    heal();
+    pass(30);
+
+    assertThat(toldTo(reader)).containsExactly("after");
+    assertThat(new Unread("").next(kept("dan"), null, had, Long.MAX_VALUE).entries()).isEmpty();
+  }
+
+  /** A machine that has been off cannot tell how old its message is. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRestartOfTheAuthorChangesNothingButARebootLeavesAGap(boolean reboots) {
+    Client reader = arrive();
+    keep("order");
+    disks.get("cy").close();
+    net.boot += reboots ? 1 : 0;
+    cy = net.restartLast("cy", true);
+    useDisk(cy, "cy");
+    net.join(cy);
+    heal();
+
+    assertThat(toldTo(reader)).containsExactly(reboots ? GAP : "order");
+  }
+
+  /** It could as well be a newcomer that lies about its age. */
+  @Test
+  void oneThatNoRecipientKnewGetsAGap() {
+    net.cutOff.add(dan);
+    Client reader = follow();
+    reader.awaitMembers(1);
+    pass(1);
+    keep("order");
+    heal();
+
+    assertThat(toldTo(reader)).containsExactly(GAP);
+  }
+
+  @Test
+  void soDoesOneWhoseAuthorNeverHearsOfItThoughItKnewTheFeed() {
+    useDisk(net.bo, "bo");
+    net.join(net.bo);
+    heal();
+    keep("before");
+    for (Switchboard one : List.of(cy, net.bo)) {
+      List.of(net.ana, dan).forEach(other -> net.apart.add(Set.of(one, other)));
+    }
+    author.awaitMembers(2);
+    Client reader = arrive();
+    keep("order");
+    net.cutOff.add(cy);
+    net.apart.clear();
+    pass(30);
+
+    assertThat(toldTo(reader)).containsExactly(GAP);
+  }
+
+  private Client arrive() {
+    pass(1);
+    Client reader = follow();
+    reader.awaitMembers(2);
+    pass(1);
+    return reader;
+  }
+
+  private Client follow() {
+    return net.join(dan).ask(new Request.ForStore(new KeptRequest.Follow(GROUP, "follow", null)));
+  }
+
+  private void heal() {
+    net.cutOff.clear();
+    pass(25);
+  }
+
+  private void useDisk(Switchboard node, String name) {
+    var identity = net.identities.get(name);
+    long startedUs = net.nowUs;
+    var time =
+        new MachineTime(
+            () -> net.nowUs - startedUs,
+            () -> 2 * HOUR_US + net.nowUs + (name.equals("cy") ? authorsErrorUs : 0),
+            "boot " + net.boot,
+            startedUs);
+    Entropy entropy = Entropy.seeded(name.hashCode() + net.nowUs);
+    disks.put(
+        name, new InlineStore(directory.resolve(name), identity, time, entropy, Limits.DEFAULT));
+    node.useStore(disks.get(name), identity.authority(), entropy);
+  }
+
+  private Kept kept(String name) {
+    return disks.get(name).replicas.of(GROUP).kept();
+  }
+
+  private static Request keeping(String text, int keepS, KeptRequest.File file) {
+    var send = new Request.Send(GROUP, text, new Payload(text.getBytes(UTF_8), true));
+    return new Request.ForStore(new KeptRequest.Keep(send, keepS, "", file));
+  }
+
+  private MessageId keep(String text) {
+    return keep(keeping(text, 3600, null));
+  }
+
+  private MessageId keep(Request request) {
+    int outcomes = author.all(Notice.Outcome.class).size();
+    author.ask(request);
+    net.runUntil(() -> author.all(Notice.Outcome.class).size() > outcomes);
+    return noticesTo(author).stream()
+        .map(KeptNotice::news)
+        .filter(KeptNotice.Saved.class::isInstance)
+        .map(news -> ((KeptNotice.Saved) news).id())
+        .toList()
+        .getLast();
+  }
+
+  private static List<KeptNotice> noticesTo(Client client) {
+    return client.heard.stream()
+        .<KeptNotice>mapMulti((notice, take) -> {
+          if (notice instanceof Notice.FromStore(String _, KeptNotice kept)) {
+            take.accept(kept);
+          }
+        })
+        .toList();
+  }
+
+  private static List<String> toldTo(Client follower) {
+    return noticesTo(follower).stream()
+        .filter(each -> "follow".equals(each.ref()) && each.news() instanceof KeptNotice.Told)
+        .map(each ->
+            switch (((KeptNotice.Told) each.news()).entry()) {
+              case PostReader.Message it -> new String(it.post().body().payload().bytes(), UTF_8);
+              case PostReader.Gap gap -> "gap " + gap.authors();
+            })
+        .toList();
+  }
+
+  private void pass(int seconds) {
+    for (int i = 0; i < seconds; i++) {
+      net.runFor(SECOND);
+    }
+  }
+}

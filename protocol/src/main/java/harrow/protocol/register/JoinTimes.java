@@ -1,0 +1,130 @@
+package harrow.protocol.register;
+
+import harrow.protocol.api.Seniority;
+import harrow.protocol.api.Seniority.Join;
+import harrow.protocol.roster.Member;
+import harrow.protocol.roster.Roster;
+import harrow.protocol.station.Station;
+import harrow.protocol.wire.Reader;
+import harrow.protocol.wire.Writer;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Notes when this node learned of each join that one register holds (G15). */
+final class JoinTimes {
+  private final Station station;
+  private final Map<String, Join> others = new HashMap<>();
+  private final Map<String, byte[]> records = new LinkedHashMap<>();
+  private long ownUs = Seniority.NOT_YET;
+  private Roster firstView = Roster.EMPTY;
+  private BitSet companions = new BitSet();
+  private long version;
+
+  JoinTimes(Station station) {
+    this.station = station;
+  }
+
+  /** It must come after the register has been restored, which dates every join from now. */
+  void restore(byte[] record, Predicate<String> belongs) {
+    Reader in = new Reader(record);
+    String device = in.text();
+    boolean isOfThisBoot = in.id() == station.boot.id() && station.boot.id() != 0;
+    Join saved =
+        new Join(in.upTo(Integer.MAX_VALUE), in.upTo(Member.MAX_SERIAL), in.id(), in.flag());
+    if (isSelf(device)) {
+      boolean hasBegun = belongs.test(device) && saved.knownUs() != Seniority.NOT_YET;
+      setOwn(!hasBegun ? Seniority.NOT_YET : isOfThisBoot ? saved.knownUs() : Seniority.LONG_AGO);
+    } else if (others.get(device) instanceof Join held
+        && held.generation() == saved.generation()
+        && held.serial() == saved.serial()) {
+      long knownUs = isOfThisBoot ? saved.knownUs() : held.knownUs();
+      put(device, new Join(held.generation(), held.serial(), knownUs, saved.sawItArrive()));
+    }
+  }
+
+  /** That is now the latest word that the device belongs, or null if it does not. */
+  void onChanged(String device, @Nullable Sighting join) {
+    if (isSelf(device)) {
+      setOwn(join == null ? Seniority.NOT_YET : ownUs);
+    } else if (join == null) {
+      others.remove(device);
+      records.remove(device);
+    } else if (!(others.get(device) instanceof Join held
+        && held.generation() == join.credential().generation()
+        && held.serial() == join.serial())) {
+      // It may have left between the two.
+      put(device, new Join(join.credential().generation(), join.serial(), uptimeUs(), false));
+    }
+  }
+
+  /** The joiners are those that come from no other view (V24). */
+  void onInstalled(Roster view, List<Member> joiners, boolean belongs) {
+    if (ownUs == Seniority.NOT_YET && belongs) {
+      setOwn(uptimeUs());
+      firstView = view;
+      companions = view.everyone();
+    }
+    companions.and(firstView.placesOf(view.members()));
+    if (companions.cardinality() <= 1) {
+      firstView = Roster.EMPTY;
+      companions.clear();
+    }
+    for (Member joiner : joiners) {
+      if (others.get(joiner.name()) instanceof Join held && !held.sawItArrive()) {
+        put(joiner.name(), new Join(held.generation(), held.serial(), held.knownUs(), true));
+      }
+    }
+  }
+
+  private void setOwn(long sinceUs) {
+    if (sinceUs != ownUs) {
+      ownUs = sinceUs;
+      version++;
+      save(station.identity.name(), new Join(0, 0, sinceUs, false));
+    }
+  }
+
+  private void put(String device, Join join) {
+    others.put(device, join);
+    version++;
+    if (station.boot.id() != 0) {
+      save(device, join);
+    }
+  }
+
+  private void save(String device, Join join) {
+    Writer out = new Writer(48).text(device).id(station.boot.id());
+    out.number(join.generation()).number(join.serial()).id(join.knownUs());
+    records.put(device, out.flag(join.sawItArrive()).toBytes());
+  }
+
+  private boolean isSelf(String device) {
+    return device.equals(station.identity.name());
+  }
+
+  private long uptimeUs() {
+    return station.boot.startedUs() + station.nowUs();
+  }
+
+  Seniority read() {
+    return new Seniority(
+        Map.copyOf(others),
+        ownUs,
+        firstView.select(companions).stream().map(Member::name).collect(Collectors.toSet()));
+  }
+
+  List<byte[]> records() {
+    return List.copyOf(records.values());
+  }
+
+  /** Grows with every change that the register's own version or a new view would not show. */
+  long version() {
+    return version;
+  }
+}

@@ -1,0 +1,98 @@
+package harrow.protocol.store;
+
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.NEVER;
+import static harrow.protocol.station.Agenda.SECOND;
+
+import harrow.protocol.api.Seniority;
+import harrow.protocol.kept.Addendum;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Raises a gap for kept messages that may have been sent while this device belonged, and that no
+ * {@linkplain Amendments addendum} gives it (H11).
+ */
+final class Omissions {
+  /** Once every member has given what it held, an addendum mostly comes within this. */
+  private static final long PATIENCE_US = 10 * SECOND;
+
+  private final String self;
+  private final Posts posts;
+  private final Reach reach;
+
+  /** The feeds that have yet to be judged, and when the wait for their addenda ends. */
+  private final Map<Feed, Long> open = new LinkedHashMap<>();
+
+  Omissions(String self, Posts posts, Reach reach) {
+    this.self = self;
+    this.posts = posts;
+    this.reach = reach;
+    posts.feeds.all().forEach(this::onNews);
+  }
+
+  void onNews(Feed feed) {
+    if (feed.extent.lastSeq > feed.extent.judgedSeq && !feed.isFile() && !posts.isListed(feed)) {
+      open.putIfAbsent(feed, NEVER);
+    }
+  }
+
+  /** Whether this device may have belonged, without that author's knowing, by that time. */
+  boolean mayHaveBelonged(String author, long byUs) {
+    Seniority seniority = posts.feeds.entitlement.belonging().seniority();
+    return byUs + posts.records.shelf.startedUs() > seniority.ownUs()
+        && !seniority.companions().contains(author);
+  }
+
+  /** Whether that author's later messages should wait for earlier ones, or for their gap. */
+  boolean awaits(String author) {
+    return open.keySet().stream()
+        .anyMatch(feed -> feed.author.name().equals(author) && (isMissed(feed) || isComing(feed)));
+  }
+
+  private boolean isMissed(Feed feed) {
+    long earlierMs =
+        posts.mayHold(feed)
+                && feed.extent.addendum.entries().get(self) instanceof Addendum.Entry own
+            ? own.earlierMs()
+            : 0;
+    return earlierMs != Addendum.Entry.NO_EARLIER
+        && !posts.isListed(feed)
+        && mayHaveBelonged(feed.author.name(), feed.extent.lastSentUs - earlierMs * MS);
+  }
+
+  private boolean isComing(Feed feed) {
+    return posts.mayHold(feed) && Math.max(feed.had.last(), feed.expiredSeq) < feed.extent.lastSeq;
+  }
+
+  /** Does what is due, and returns when more will be. */
+  long advance() {
+    // Before its first view the store has not been told since when this device belongs.
+    if (open.isEmpty() || posts.feeds.entitlement.belonging().present().isEmpty()) {
+      return NEVER;
+    }
+    long nowUs = posts.records.nowUs();
+    for (Feed feed : List.copyOf(open.keySet())) {
+      long endUs = open.getOrDefault(feed, NEVER);
+      if (nowUs >= endUs || !(isMissed(feed) || isComing(feed))) {
+        judge(feed);
+      } else if (endUs == NEVER && reach.hasGathered(reach.view())) {
+        open.put(feed, nowUs + PATIENCE_US);
+      }
+    }
+    return open.values().stream().min(Long::compare).orElse(NEVER);
+  }
+
+  private void judge(Feed feed) {
+    open.remove(feed);
+    if (feed.equals(posts.feeds.find(feed.key()))) {
+      if (isMissed(feed)) {
+        feed.onLost(posts.arrivals.next(true), true);
+        feed.extent.ownFromSeq = 0;
+      }
+      feed.extent.judgedSeq = feed.extent.lastSeq;
+      posts.feeds.touch(feed);
+    }
+  }
+}
