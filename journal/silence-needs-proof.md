@@ -37,9 +37,6 @@ Nobody can be told of a device that talks apart and never returns. It is named a
 **A view of two.** A node takes its one companion's word that nobody else belongs. It could hold out while any preloaded credential grants the group, but most granted devices never join, so an honest pair would never be told "reached all".
 The two cases send the same frames.
 
-**`pub --keep` out of range.** It exits with 3 even if the node's disk happens to know all who belong, where it used to exit with 0.
-A node that has been out of the group has the same disk, and hears the same silence, whether or not a device has joined since. In the second case that device never gets the message, so neither can be called a plain success.
-
 **`unknown` without `proved`.** A sender that leaves sees the same whether a companion installed the next view or was cut off first ([B19](bugs/B19-unknown-yet-delivered.md)). It could learn which only by waiting without a bound, and a leave must end in 5 s.
 
 **A node of 0.1 that is off throughout an upgrade.** It has never registered and sends nothing, and 0.1 kept no record of who was in a group.

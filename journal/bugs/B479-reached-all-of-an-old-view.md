@@ -6,6 +6,6 @@
 
 **Cause.** The commands asked who was missing now, on a second connection, and applied the answer to an old view.
 
-**Fix.** Each `view` says who is missing, and a `missing` event corrects it, in order with the outcomes. The commands use nothing else. `pub --keep` now exits with 3 if it saved a message for a list that may be short.
+**Fix.** Each `view` says who is missing, and a `missing` event corrects it, in order with the outcomes. The commands use nothing else. `pub --keep` also exited with 3 if it saved a message for a list that may be short, until B780.
 
 **Test.** `StaleNewsIT`, `GapsTest.whoIsMissingComesWithEachViewAndIsCorrected` and `NarratorTest.aLaterViewsListIsNotTakenForAnEarlierOnes`.

@@ -1,0 +1,25 @@
+# Kept messages for devices that their author had not heard of
+
+**The problem.** A device joins on one side of a split, and a message is kept on the other ([B780](bugs/B780-kept-message-leaves-a-device-out.md)). If the join came first, the device is owed the message. If the send came first, it must never read it. No frame orders the two, so only clocks can.
+
+| option | verdict |
+| --- | --- |
+| A status for a list that may be short | Tried in B479. It delivers nothing, and every sender that is out of range gets it. |
+| List every device that is granted the group | Every newcomer would read what came before it. |
+| Compare the two machines' wall clocks | A clock that is an hour out leaks an hour of messages. |
+| Let a holder compare the join's age with the message's | A message's age is counted too low on its way, and not at all while its carrier is switched off. That also leaks. |
+| Take the device's word for its age | Whoever steals a device that never joined could read all that is held. |
+| Send the join's age to the author | Chosen. An age that is counted too low now errs towards withholding. The witness must be a recipient, which could hand the message over in any case. |
+
+The gap errs the other way. There the message's age travels to the device, so time that goes uncounted can only raise a needless gap.
+
+## What only a gap can cover
+
+- **No recipient knew the device.** It then sends the same frames as a newcomer that lies.
+- **The author's machine or the witness's was rebooted in between.** Without a trusted wall clock, its disk is the same after a minute off as after a week.
+- **The author never hears of it.** No other node has an upper bound on the message's age, unless it had the message live. Letting those sign too was not built.
+
+## What was nearly missed
+
+A device that is added gets "go" some round trips after the heal, when a live "cancel" may have come already. So an author's listing (H6) says that it has left the asker out of something recent, and the later message waits.
+An ordinary joiner does not wait, since its author was in its first view. The author must therefore add no device that it saw arrive so, although a neighbour may have had the registration a moment sooner.
