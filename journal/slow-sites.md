@@ -34,6 +34,15 @@ Giving up was not enough: the views go on listing one site until they next chang
 - **Finding a site moved the root,** at the price of a second view: `hunt-4719` failed 3 draws of 10, and `hunt-5256` 6 of 18. Members now choose aliases that leave the root where it is (T1). They fail 1 and 2 of 21, which may still be above their baselines.
 - **A subnet with both signs was trusted untested.** Five radios of 128 kbit/s on one then collapsed ([B546](bugs/B546-radios-on-one-subnet.md)). The table below is from before that mend.
 
+- **Giving up did not mend the tree,** and a link with both signs was never given up ([B870](bugs/B870-wrong-site-outlasts-the-guess.md)). **A vote made a paid link free** ([B871](bugs/B871-metered-links-taken-for-free.md)).
+
+## Under 4 Mbit/s
+
+A fixed width only moves the cliff, as a fixed round trip did. What matters is whether the way to the neighbour crosses the node's bottleneck.
+So a train goes to another site, and a second one to the neighbour straight after it. Through one radio the second cannot finish first, whatever else is queued.
+Two separate measures of rate were not built, since a cold start's own traffic would decide between them. Asking only that the neighbour's path be as wide as the uplink would be fooled by fair queueing, which interleaves the two trains.
+A local network that is under 4 Mbit/s, and under about twice its uplink, is therefore still not found.
+
 ## The result
 
 Crews of four are behind 1.2 Mbit/s, with 100 ms between sites and 300 messages a second for 30 s. The local networks have 10 ms of jitter and 3% loss. No simulated run missed a message or had a needless view. These are the waits' p99 in seconds, of one run each.

@@ -5,7 +5,7 @@ On such a local network, two bursts of 180 messages of 60 kB left 73 sends witho
 
 **Cause.** In the first case no site is found, so a site of ten takes ten copies. In the second a queue holds one packet, and the uplinks drop 20%; the rate rose again in every pause ([B205](B205-overshoot.md)), and came down only at 12% of loss.
 
-**Fix.** In part. The first is mended as [B540](B540-slow-wifi.md). Finding sites from the gap between round trips was at first not tried: wired sites 20 ms apart, beside a satellite site, show the same gap, and would be taken for one.
+**Fix.** In part. The first is mended as [B540](B540-slow-wifi.md), and [under 4 Mbit/s](../slow-sites.md#under-4-mbits) if the local network is twice as wide as the uplink (`SlowWifiTest.aLocalNetworkIsFoundIfItIsWiderThanTheUplink`). Finding sites from the gap between round trips was at first not tried: wired sites 20 ms apart, beside a satellite site, show the same gap, and would be taken for one.
 Taking round trips of up to 28 ms for near was tried. `hunt-848920` then passed four draws of four, and `slow-drain` one, where none had; four random networks were no worse.
 It was not kept, for the same reason: sites that are 10 to 28 ms apart would be one, and nothing would guard their uplinks. How much that harms thin ones was not measured.
 For the short queues, messages to a peer whose uplink is limited were paced at twice its known rate. Under two seeds of `rough-dishes` the drops rose from 17 and 20% to 20 and 23%, and more sends had no outcome, so it was not kept.

@@ -6,10 +6,8 @@ import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.protocol.frame.NodeFrame.Nearness;
-import harrow.protocol.link.Distance;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
-import harrow.protocol.link.WidthProbe;
 import harrow.protocol.station.Promised;
 import harrow.protocol.station.Station;
 import java.util.ArrayList;
@@ -24,8 +22,8 @@ import java.util.Map;
  * link is near while both ends say so.
  *
  * <p>A wrong guess sends a copy for each member through an uplink that nothing guards. So a node
- * votes only as far as it has found a path to be wide. If such a link proves to be a bottleneck all
- * the same, the whole site gives up its guesses for a time.
+ * votes only as far as a path has passed its {@link WidthTests}. If such a link proves to be a
+ * bottleneck all the same, the whole site gives up its guesses for a time.
  */
 final class Proximity {
   private static final long GAP_US = Promised.FADE_US;
@@ -54,11 +52,7 @@ final class Proximity {
   private final Links links;
   private final SiteFinder siteFinder;
   private final Map<Link, Votes> votes = new HashMap<>();
-  private final WidthProbe widthProbe;
-
-  /** Paths up to this long are like one that has been found wide. */
-  private long wideUpToUs;
-
+  private final WidthTests widths;
   private long reviewedUs = LONG_AGO;
   private long metUs = LONG_AGO;
   private long heldDownUntilUs = LONG_AGO;
@@ -69,13 +63,14 @@ final class Proximity {
     this.siteFinder = siteFinder;
     this.station = station;
     this.links = links;
-    widthProbe = links.widthProbe;
+    widths = new WidthTests(station.agenda, links.widthProbe);
   }
 
   void poll() {
-    if (widthProbe.poll() instanceof Link wide && wide.distance().isKnown()) {
-      wideUpToUs = Math.max(wideUpToUs, Distance.reachFrom(wide.distance().us()));
-    } else if (!isReviewDue()) {
+    WidthTests.News news = widths.poll();
+    if (news == WidthTests.News.NARROWED) {
+      giveUpGuesses();
+    } else if (news == WidthTests.News.NONE && !isReviewDue()) {
       return;
     }
     reviewedUs = station.nowUs();
@@ -93,8 +88,8 @@ final class Proximity {
     }
     untested.stream()
         .filter(link -> !link.isSilent())
-        .min(Comparator.comparingLong(link -> link.distance().us()))
-        .ifPresent(widthProbe::begin);
+        .min(Comparator.comparing(Link::isMetered).thenComparingLong(link -> link.distance().us()))
+        .ifPresent(link -> widths.test(link, vicinity.wayOutBeside(link)));
   }
 
   /** Only a vote is worth a poll of its own. */
@@ -107,15 +102,18 @@ final class Proximity {
 
   private void review(Link link, Vicinity vicinity, List<Link> untested) {
     Votes said = votesOn(link);
-    boolean isGuess = !vicinity.isCertain(link);
-    if (isGuess && said.mine && said.theirs && link.distance().isFull(station.nowUs())) {
-      giveUpGuesses();
+    if (said.mine && said.theirs && link.distance().isFull(station.nowUs())) {
+      if (vicinity.hasBothSigns(link)) {
+        widths.retest(link, vicinity.wayOutBeside(link));
+      } else {
+        giveUpGuesses();
+      }
     }
     boolean near =
         (said.mine || said.theirs || (link.isFar() && vicinity.suggests(link)))
             && vicinity.allows(link, said.mine)
-            && !(isGuess && station.nowUs() < heldDownUntilUs);
-    if (near && !said.mine && link.isFar() && link.distance().us() > wideUpToUs) {
+            && station.nowUs() >= heldDownUntilUs;
+    if (near && !said.mine && link.isFar() && !widths.hasPassed(link)) {
       untested.add(link);
       near = false;
     } else if (!near && vicinity.worthProbingFor(link) instanceof Link unsure) {
@@ -146,7 +144,7 @@ final class Proximity {
   private void giveUpGuesses() {
     if (station.nowUs() >= heldDownUntilUs) {
       heldDownUntilUs = station.nowUs() + (FIRST_HOLD_DOWN_US << doublings);
-      wideUpToUs = 0;
+      widths.forget();
       doublings = Math.min(doublings + 1, MAX_DOUBLINGS);
       links.nearbyBut(null).forEach(new Nearness(Nearness.Vote.GUESSED_WRONG)::sendTo);
     }

@@ -133,7 +133,7 @@ final class Seeker {
             .filter(entry -> station.nowUs() - entry.addedUs >= TCP_AFTER_US)
             .toList();
     boolean pressing =
-        (blocked && !station.isMetered)
+        blocked
             || neighbours
                 .where(this::mayBeRelay)
                 .noneMatch(each -> neighbours.answers(each.address));

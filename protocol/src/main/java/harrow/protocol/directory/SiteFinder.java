@@ -1,6 +1,5 @@
 package harrow.protocol.directory;
 
-import static harrow.protocol.station.Agenda.LONG_AGO;
 import static harrow.protocol.station.Agenda.NEVER;
 
 import harrow.protocol.frame.NodeFrame.SiteName;
@@ -39,7 +38,6 @@ public final class SiteFinder {
   private final String ownName;
   private long term;
   private long sharedSinceUs = NEVER;
-  private long electedUs = LONG_AGO;
   private long electAgainUs = NEVER;
 
   public SiteFinder(Station station, Links links) {
@@ -58,7 +56,7 @@ public final class SiteFinder {
   public void onDistance(Link link) {
     if (!link.isFar()) {
       mine().sendTo(link);
-    } else if (station.nowUs() - electedUs > SETTLING_US) {
+    } else if (station.nowUs() - station.dividedUs > SETTLING_US) {
       elect();
     }
   }
@@ -113,7 +111,7 @@ public final class SiteFinder {
 
   private void stand(long newTerm) {
     term = newTerm;
-    electedUs = station.nowUs();
+    station.dividedUs = station.nowUs();
     sharedSinceUs = NEVER;
     station.foundIn(ownName);
   }

@@ -9,6 +9,7 @@ import harrow.protocol.link.Distance;
 import harrow.protocol.link.Link;
 import harrow.protocol.station.Promised;
 import harrow.protocol.station.Station;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,7 @@ final class Vicinity {
   private static final long LONGEST_GUESS_US = 64 * MS;
 
   private final Station station;
+  private final List<Link> links;
   private final List<LocalNetwork> networks;
   private long nearestUs = LONGEST_SUBNET_US;
   private long farthestUs;
@@ -37,6 +39,7 @@ final class Vicinity {
 
   Vicinity(Station station, List<Link> links) {
     this.station = station;
+    this.links = links;
     networks = station.effects.localNetworks();
     long lastingUs = LONGEST_SUBNET_US;
     for (Link link : links) {
@@ -82,9 +85,21 @@ final class Vicinity {
         || (mayBeGuessed(link, false) && farthestUs > reachFrom(link.distance().us()));
   }
 
-  /** Whether it has both, so that a bottleneck on the way to it is the local network itself. */
-  boolean isCertain(Link link) {
+  /** Whether it has both, so that a bottleneck on the way to it may be the local network itself. */
+  boolean hasBothSigns(Link link) {
     return hasPeerElsewhere && sharesGateway(link) && isAmongNearest(link, true);
+  }
+
+  /** Of the links that lack that peer's signs, the one to the best uplink. */
+  @Nullable Link wayOutBeside(Link link) {
+    long beyondUs = reachFrom(link.distance().us());
+    return links.stream()
+        .filter(other -> other.isFar() && other.isLively())
+        .filter(other ->
+            isElsewhere(other.routeAddress())
+                || (!sharesGateway(other) && other.distance().atLeastUs() > beyondUs))
+        .max(Comparator.comparingDouble(Link::peerRate))
+        .orElse(null);
   }
 
   private boolean sharesGateway(Link link) {

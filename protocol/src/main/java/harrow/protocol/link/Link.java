@@ -250,7 +250,7 @@ public final class Link implements Channel {
 
   /** The same for the present, as nearly as two ends that may be starved can show it (L20). */
   public boolean hasJustAnswered() {
-    long agreedUs = path.agreedNear ? Math.min(minRttUs(), distance().us()) : 0;
+    long agreedUs = path.locality.agreed ? Math.min(minRttUs(), distance().us()) : 0;
     return hasAnswered(agenda.nowUs() - (hasStarvedEnd() ? Promised.DEEPEST_QUEUE_US : agreedUs));
   }
 
@@ -346,7 +346,7 @@ public final class Link implements Channel {
 
   /** M1: whether either end pays for each of its bytes. */
   public boolean isMetered() {
-    return watch.metered && isFar();
+    return watch.isPaidFor();
   }
 
   /**
@@ -374,7 +374,7 @@ public final class Link implements Channel {
 
   /** D5: whether both ends have labels, which then decide whether it is far. */
   public boolean isLabelled() {
-    return path.isLabelled();
+    return path.locality.isLabelled();
   }
 
   public Distance distance() {
@@ -383,8 +383,8 @@ public final class Link implements Channel {
 
   /** D12: says whether both ends take it for near, whatever its round trip. */
   public void setAgreedNear(boolean agreed) {
-    if (path.agreedNear != agreed) {
-      path.agreedNear = agreed;
+    if (path.locality.agreed != agreed) {
+      path.locality.agreed = agreed;
       links.activate(this);
       receiver.reportDistance();
     }

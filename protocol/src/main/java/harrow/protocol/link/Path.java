@@ -12,7 +12,6 @@ import harrow.protocol.path.PathEstimator;
 import harrow.protocol.path.PathMtu;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Promised;
-import harrow.protocol.station.Starvation;
 
 /**
  * Reads the peer's headers (L2): keeps its clock to echo, and passes what they show of delay, loss
@@ -21,8 +20,6 @@ import harrow.protocol.station.Starvation;
 final class Path implements Outbound.Fates {
   /** How long a fault can keep packets waiting on a machine whose nodes all rekey at once. */
   private static final long BURST_US = Promised.FADE_US / 2;
-
-  private static final int QUICK_IN_A_ROW = 3;
 
   private static final long ECHO_LIFE_US = 60 * SECOND;
 
@@ -40,9 +37,7 @@ final class Path implements Outbound.Fates {
   /** L15: the peer is not granted all of this node's groups, so its word alone slows none. */
   boolean outsider;
 
-  /** D12: both ends take the path for a local one, though it may be too slow to show that. */
-  boolean agreedNear;
-
+  final Locality locality = new Locality();
   Distance distance = new Distance();
 
   private final Transit transit = new Transit();
@@ -51,10 +46,6 @@ final class Path implements Outbound.Fates {
   private StarvedWindow starvedWindow = new StarvedWindow();
   private Header.Means means = Header.Means.UNKNOWN;
   private ClockSlip.Offset peerClock;
-  private boolean near;
-  private boolean labelled;
-  private int quickWanted = 1;
-  private int slowInARow;
 
   private int peerStamp = Header.NONE;
   private long peerStampUs = LONG_AGO;
@@ -85,26 +76,14 @@ final class Path implements Outbound.Fates {
     review();
   }
 
-  /** Both ends have labels, which override what is measured. */
-  void label(boolean sameSite) {
-    labelled = true;
-    near = sameSite;
-    agreedNear = false;
-  }
-
-  boolean isLabelled() {
-    return labelled;
-  }
-
   /** The peer has restarted, on another clock and perhaps in another place, or the route is new. */
   void startOver() {
     peerStamp = Header.NONE;
     clockOffset = Header.NONE;
     peerClock = uplink.slip.new Offset();
-    labelled = near = agreedNear = false;
+    locality.startOver();
     distance = new Distance();
     starvedWindow = new StarvedWindow();
-    quickWanted = 1;
     straggler.forget();
     estimator = new PathEstimator();
     review();
@@ -129,7 +108,7 @@ final class Path implements Outbound.Fates {
   /** A packet is leaving, so much later than now. Returns the dwell for its header. */
   int onLeaving(long nowUs, long lagUs) {
     transit.onSent(Header.stampAt(nowUs), lagUs);
-    return labelled ? 0 : transit.dwellMs(nowUs, lagUs);
+    return locality.isLabelled() ? 0 : transit.dwellMs(nowUs, lagUs);
   }
 
   void onPacketSent() {
@@ -169,12 +148,15 @@ final class Path implements Outbound.Fates {
     }
     echoedUs = sentUs;
     timed = sentUs >= resumedUs && header.held() != Header.UNKNOWN_HOLD;
-    long transitUs = labelled ? Agenda.NEVER : transit.roundTripUs(nowUs, header, waitUs);
+    long transitUs =
+        locality.isLabelled() ? Agenda.NEVER : transit.roundTripUs(nowUs, header, waitUs);
     if (transitUs < NEAR_US) {
       estimator.onTransit(nowUs, transitUs);
     }
     long sampleUs = nowUs - sentUs - (long) header.held() * Header.STAMP_UNIT_US;
-    slowInARow = nowUs - resumedUs < Uplink.STALL_MEMORY_US ? 0 : slowInARow;
+    if (nowUs - resumedUs < Uplink.STALL_MEMORY_US) {
+      locality.onStall();
+    }
     if (!timed) {
       // A starved node must go on measuring. It takes off what it knows of its own lateness. The
       // rest may be its own too, and so is no sign of a queue.
@@ -231,28 +213,11 @@ final class Path implements Outbound.Fates {
     return (long) Header.between(clockOffset, offset) * Header.STAMP_UNIT_US;
   }
 
-  /**
-   * A path is near if its first round trip is short, or several in a row, which jitter alone seldom
-   * gives. It stays so until its least round trip doubles, so that none flaps between the two.
-   */
   private void classify(long sampleUs) {
-    // A peer that is short of processor time is seldom quick twice running, however near it is.
-    int quickNeeded = peerPressure() > 0 ? 1 : QUICK_IN_A_ROW;
-    boolean quick = sampleUs < NEAR_US && !distance.mayBePassing();
-    quickWanted = quick ? Math.clamp(quickWanted - 1, 0, quickNeeded - 1) : QUICK_IN_A_ROW;
-    // Two starved nodes delay each other as steadily as a longer route would.
-    boolean slow = sampleUs >= 2 * NEAR_US && !Starvation.isShownBy(peerPressure());
-    slowInARow = slow ? Math.min(slowInARow + 1, QUICK_IN_A_ROW) : 0;
-    boolean stays = estimator.minRttUs() < 2 * NEAR_US || slowInARow < QUICK_IN_A_ROW;
-    near = labelled ? near : quickWanted == 0 || (near && stays);
+    locality.onRoundTrip(sampleUs, estimator.minRttUs(), peerPressure(), distance.mayBePassing());
     if (measuresUplink()) {
       uplink.onRoundTrip(estimator.longRttUs());
     }
-  }
-
-  /** Whether another sample may well show that the path is near. */
-  boolean seemsNear() {
-    return !labelled && isFar() && quickWanted < QUICK_IN_A_ROW;
   }
 
   /** After an outage, what was lost says nothing of congestion. */
@@ -414,7 +379,7 @@ final class Path implements Outbound.Fates {
 
   /** Whether the path leaves the site, or may. */
   boolean isFar() {
-    return !near && !agreedNear;
+    return locality.isFar();
   }
 
   boolean measuresUplink() {

@@ -166,7 +166,7 @@ final class Receiver {
     }
     String label = links.station.label();
     if (!label.isEmpty() && !link.contact().site().isEmpty()) {
-      path.label(label.equals(link.contact().site()));
+      path.locality.label(label.equals(link.contact().site()));
     }
     if (roundTripUs > 0) {
       path.onHandshake(agenda.nowUs(), roundTripUs, agenda.resumedUs(), agenda.pressure() > 0);
@@ -190,7 +190,7 @@ final class Receiver {
     if (path.onHeader(nowUs, header, session.skipped() < 0, agenda.resumedUs(), agenda.waitUs())) {
       reprieved = false;
       answered(path.echoedUs());
-      if (path.seemsNear()) {
+      if (path.locality.seemsNear()) {
         prober.probeAgain();
       }
     }

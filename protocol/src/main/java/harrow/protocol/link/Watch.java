@@ -240,12 +240,16 @@ final class Watch {
 
   private long idleUs() {
     long longestUs = BeatInterval.longestUs(spanUs);
-    return metered && path.isFar() ? MeteredBeats.idleUs(longestUs, vouchedFor) : longestUs;
+    return isPaidFor() ? MeteredBeats.idleUs(longestUs, vouchedFor) : longestUs;
+  }
+
+  boolean isPaidFor() {
+    return metered && !path.locality.isFree();
   }
 
   /** M1: whether it is metered and not in use. */
   boolean isThrifty() {
-    return metered && path.isFar() && interval.unusedForUs(agenda.nowUs()) > MeteredBeats.IN_USE_US;
+    return isPaidFor() && interval.unusedForUs(agenda.nowUs()) > MeteredBeats.IN_USE_US;
   }
 
   boolean isDormant() {

@@ -134,7 +134,11 @@ public final class SiteWatch implements Service {
   private void elect(boolean wanted) {
     electedUs = station.nowUs();
     List<Link> near =
-        wanted ? links.nearbyBut(null).stream().filter(Link::speaksForSite).toList() : List.of();
+        wanted
+            ? links.nearbyBut(null).stream()
+                .filter(link -> link.speaksForSite() && !link.isMetered())
+                .toList()
+            : List.of();
     Link best =
         near.stream()
             .min(Comparator.comparing(Link::name))

@@ -29,7 +29,7 @@ public final class Overlay {
     this.group = group;
     this.tree = tree;
     this.offers = offers;
-    selector = new ParentSelector(station.agenda, links, tree, offers);
+    selector = new ParentSelector(station, links, tree, offers);
     offloader = new Offloader(station, links, tree, selector);
     handover = new RootHandover(station, links, tree);
     muster = new Muster(station.agenda, links, tree, offers, selector);

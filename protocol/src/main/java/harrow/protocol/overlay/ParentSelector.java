@@ -13,6 +13,7 @@ import harrow.protocol.roster.Shape;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Promised;
 import harrow.protocol.station.Starvation;
+import harrow.protocol.station.Station;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -51,7 +52,9 @@ public final class ParentSelector {
   private final Offers offers;
   private final Set<Link> ruledOut = new HashSet<>();
   private final Redirection redirection = new Redirection();
+  private final Neighbourhood neighbourhood;
   private @Nullable Shape shape;
+  private @Nullable Member listed;
   private @Nullable Member ideal;
   private @Nullable Sweep search;
   private long searchUs;
@@ -65,14 +68,14 @@ public final class ParentSelector {
   /** The way to the root of a parent that has left politely, until it has had time to answer. */
   private @Nullable Place leaversWay;
 
-  private long neighboursUs = LONG_AGO;
   private long triedIdealUs = LONG_AGO;
   private boolean approaching;
   private long retryUs;
   private long standbysUs = NEVER;
 
-  public ParentSelector(Agenda agenda, Links links, Tree tree, Offers offers) {
-    this.agenda = agenda;
+  public ParentSelector(Station station, Links links, Tree tree, Offers offers) {
+    agenda = station.agenda;
+    neighbourhood = new Neighbourhood(station, links);
     this.links = links;
     this.tree = tree;
     this.offers = offers;
@@ -84,6 +87,7 @@ public final class ParentSelector {
     viewUs = agenda.nowUs();
     viewsMaker = tree.place().root();
     redirection.onView(agenda.nowUs());
+    neighbourhood.onView();
     aimAt(redirection.parentIn(newShape));
     search = null;
     leaversWay = null;
@@ -104,7 +108,7 @@ public final class ParentSelector {
   }
 
   private void aimAt(@Nullable Member parent) {
-    ideal = parent;
+    ideal = listed = parent;
     triedIdealUs = LONG_AGO;
     approaching = false;
     retryUs = Promised.FADE_US;
@@ -378,7 +382,7 @@ public final class ParentSelector {
       if (redirection.refugeFrom(agenda.nowUs(), parent, shape) instanceof Member refuge) {
         redirect(refuge);
       }
-      preferNeighbour(shape);
+      followSites(shape);
       // Hung from its own subtree, a member would report that subtree's old needs as news.
       if (ideal != null
           && !ideal.name().equals(parent.link.name())
@@ -389,26 +393,13 @@ public final class ParentSelector {
     }
   }
 
-  /**
-   * A cold node may find its site only after the roll call, and is then listed as a site of its
-   * own. So that the uplink need not carry a copy of every message for it, it hangs from a
-   * neighbour.
-   */
-  private void preferNeighbour(Shape current) {
-    if (ideal == null
-        || Rank.sameSite(ideal.rank(), tree.rank())
-        || agenda.nowUs() - neighboursUs < Promised.FADE_US) {
-      return;
-    }
-    neighboursUs = agenda.nowUs();
-    for (Member better : current.betters()) {
-      if (links.find(better.name()) instanceof Link link && Links.isNearby(link)) {
-        if (!better.equals(ideal)) {
-          ideal = better;
-          approaching = false;
-          retryUs = Promised.FADE_US;
-        }
-        return;
+  private void followSites(Shape current) {
+    if (neighbourhood.isDue() && listed != null) {
+      Member better = neighbourhood.insteadOf(listed, current);
+      if (ideal == null || !better.equals(ideal)) {
+        ideal = better;
+        approaching = false;
+        retryUs = Promised.FADE_US;
       }
     }
   }

@@ -43,7 +43,6 @@ public final class Shape {
   /** Null at the root. */
   public @Nullable Member parent() {
     List<List<Member>> sites = bySite(roster.members());
-    List<Member> heads = sites.stream().map(List::getFirst).toList();
     long rank = roster.get(me).rank();
     for (List<Member> site : sites) {
       int place = site.indexOf(roster.get(me));
@@ -51,9 +50,16 @@ public final class Shape {
         return above(site, place, MAX_NEAR_FAN, other -> Rank.affinity(rank, other));
       }
     }
-    int place = heads.indexOf(roster.get(me));
+    return me == 0 ? null : parentOfSite();
+  }
+
+  /** The member from which this one's head hangs, or the root if that is its head. */
+  public Member parentOfSite() {
+    List<Member> heads = bySite(roster.members()).stream().map(List::getFirst).toList();
+    long rank = me().rank();
+    int place = (int) heads.stream().takeWhile(head -> !Rank.sameSite(head.rank(), rank)).count();
     return place == 0
-        ? null
+        ? root()
         : above(heads, place, MAX_FAN, other -> Rank.siteAffinity(rank, other));
   }
 

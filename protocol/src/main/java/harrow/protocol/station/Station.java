@@ -72,6 +72,9 @@ public final class Station {
   /** It is set likewise. */
   public Boot boot = Boot.UNKNOWN;
 
+  /** When a link within its site last turned far, so that the site may now be several (D5). */
+  public long dividedUs = Agenda.LONG_AGO;
+
   private final String label;
   private Contact contact;
   private long renamedUs = Agenda.LONG_AGO;

@@ -89,16 +89,26 @@ final class Field extends Network {
     return computer instanceof Machine machine ? machine.extraUs : 0;
   }
 
+  /** The bytes a second that all of a site's machines can send to other sites together. */
+  final Map<String, Integer> uplinkRates = new HashMap<>();
+
+  private final Map<String, Long> uplinksFreeUs = new HashMap<>();
+
   /** The one TCP port that every firewall lets through, if it has begun to block UDP. */
   int onlyTcpPort;
 
   @Override
   public void carry(Computer from, Address to, byte[] datagram) {
-    if (onlyTcpPort == 0) {
+    if (uplinkRates.get(from.site) instanceof Integer rate && !from.network().contains(to)) {
+      long takesUs = datagram.length * SECOND / rate;
+      long leavesUs = Math.max(nowUs(), uplinksFreeUs.getOrDefault(from.site, 0L)) + takesUs;
+      uplinksFreeUs.put(from.site, leavesUs);
+      at(leavesUs, () -> super.carry(from, to, datagram));
+    } else if (onlyTcpPort == 0) {
       super.carry(from, to, datagram);
     } else if (from instanceof Machine sender) {
       for (Machine receiver : machines) {
-        if (to.equals(tcpAddressOf(receiver))) {
+        if (to.equals(tcpAddressOf(receiver)) && !isBlocked(sender, receiver)) {
           Address source = tcpAddressOf(sender);
           at(nowUs() + farUs, () -> inject(source, receiver.address(), datagram));
         }

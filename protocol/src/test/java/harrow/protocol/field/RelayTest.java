@@ -214,6 +214,28 @@ class RelayTest {
     field.awaitView(HEAL_US, members);
   }
 
+  /** B872. */
+  @Test
+  void meteredOnesTooIfTheyStartedInASplit() {
+    field.onlyTcpPort = 443;
+    Machine one = relay();
+    Machine other = relay();
+    one.moveTo(newNat());
+    other.moveTo(newNat());
+    for (String name : List.of("ana", "ben")) {
+      members.add(field.add(name, "camp-" + name));
+      members.getLast().tcp = members.getLast().metered = true;
+    }
+    List<Machine> west = List.of(one, members.getFirst());
+    field.cut((from, to) -> west.contains(from) != west.contains(to));
+    members.forEach(member -> member.start(one, other).join(GROUP));
+    field.run(2 * HEAL_US);
+
+    field.heal();
+
+    field.awaitView(HEAL_US, members);
+  }
+
   @Test
   void theBytesADayAreWhatTheNetworkCarries() {
     meet(1, true);

@@ -6,7 +6,10 @@ import static harrow.protocol.station.Agenda.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.protocol.network.Network.Weather;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -84,6 +87,69 @@ class SlowWifiTest {
     field.await(
         30 * SECOND, "outcomes", () -> posts.stream().allMatch(post -> post.sendsNotStable == 0));
     assertThat(sitesOf(posts)).hasSameSizeAs(posts);
+  }
+
+  /** B870. Whatever their view lists, each radio must carry one copy. */
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void radiosThatWereOnceWideCarryWhatThinOnesDo(boolean hasSubnet) {
+    field.nearUs = 10 * MS;
+    List<Machine> posts = crew("post", hasSubnet);
+    start(posts);
+    assertThat(sitesOf(posts)).hasSize(1);
+    field.add("late", "hq").start(hq).join(GROUP);
+    field.awaitView(10 * SECOND, field.machines);
+    field.run(5 * SECOND);
+    int views = hq.viewsInstalled;
+
+    posts.forEach(post -> post.uplinkRate = 16_000);
+    for (int i = 0; i < 1800; i++) {
+      posts.get(i % posts.size()).send();
+      field.run(SECOND / 30);
+    }
+
+    assertThat(posts.stream().mapToInt(post -> post.sendsNotStable).sum()).isLessThan(3 * 30);
+    assertThat(hq.viewsInstalled).isEqualTo(views);
+  }
+
+  /** B70, B871. */
+  @ParameterizedTest
+  @CsvSource({"125000,false", "400000,false", "125000,true", "0,true"})
+  void aLocalNetworkIsFoundIfItIsWiderThanTheUplink(int rate, boolean metered) {
+    field.nearUs = 10 * MS;
+    field.set(new Weather(0, 4 * MS, 0, 0));
+    field.uplinkRates.put("crew", 32_000);
+    List<Machine> crew = crew("crew", true);
+    for (Machine machine : crew) {
+      machine.uplinkRate = rate;
+      machine.metered = metered;
+    }
+    start(crew);
+    field.run(20 * SECOND);
+
+    assertThat(sitesOf(crew)).hasSize(1);
+  }
+
+  /** B871. Headquarters' own thin link must not make theirs seem free either. */
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void meteredDevicesOnOneSubnetPayLittleForEachOther(boolean thinBeyond) {
+    field.nearUs = 30 * MS;
+    if (thinBeyond) {
+      field.uplinkRates.put("post", 32_000);
+    }
+    List<Machine> posts = crew("post", true);
+    posts.forEach(post -> post.metered = true);
+    start(posts);
+    field.run(3 * Field.MINUTE);
+    Map<List<Object>, Integer> bytes = new HashMap<>();
+    for (Machine post : posts) {
+      post.tap = (to, sent) -> bytes.merge(List.of(post, to), sent.length + 28, Integer::sum);
+    }
+
+    field.run(10 * Field.MINUTE);
+
+    assertThat(Collections.max(bytes.values()) * 2 * 144).as("a day").isLessThan(10_000_000);
   }
 
   private List<Machine> crew(String site, boolean hasSubnet) {

@@ -99,6 +99,10 @@ public class Network {
     blocked = rule;
   }
 
+  protected final boolean isBlocked(Computer from, Computer to) {
+    return blocked.test(from, to);
+  }
+
   /** Freezes the computer at that address. */
   public final void pause(Address address) {
     computers.stream().filter(known -> known.owns(address)).forEach(known -> known.freeze(true));
