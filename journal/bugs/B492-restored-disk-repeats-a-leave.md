@@ -6,6 +6,7 @@
 
 **Cause.** Since B474 such a leave outbids any join. A join does not say which leave it followed, so the node cannot tell this from an emptied disk.
 
-**Fix.** None yet. Registrations would have to name their predecessors. B474 stays, since it needs no restore within that window.
+**Fix.** A leave's serial number now has a random tag in its low bits, and later joins keep it (G8). So a join shows which leave it followed. A field for that was not possible, since earlier builds refuse a longer registration.
+One tag in 1,024 matches by chance, and that leave is then not repeated. A second leave and join before the restore still hide the first. *Cost:* two bytes more in each listing of a device that has ever left.
 
-**Test.** `OutlastingTest.aDiskThatIsPutBackDoesNotRepeatItsLeave`, expected to fail.
+**Test.** `OutlastingTest.aDiskThatIsPutBackDoesNotRepeatItsLeave`.

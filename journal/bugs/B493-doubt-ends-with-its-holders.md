@@ -6,6 +6,6 @@
 
 **Cause.** The number that was not reached (G13) is not passed on.
 
-**Fix.** None yet.
+**Fix.** Doubts are passed on, and each node ends them by its own register (B694). *Cost:* about 40 bytes on each edge while a doubt stands.
 
-**Test.** `OutlastingTest.theDoubtOutlastsThoseWhoHadIt`, expected to fail.
+**Test.** `OutlastingTest.theDoubtOutlastsThoseWhoHadIt`.

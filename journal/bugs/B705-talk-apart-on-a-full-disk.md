@@ -1,11 +1,13 @@
-# B705: devices that talked apart on full disks come back without a gap (open)
+# B705: devices that talked apart on full disks come back without a gap (open for a read-only disk)
 
 **How it showed.** Two devices left, talked apart while their disks took no writes, restarted and joined. The listener got no gap.
 
 **Cause.** Their disks still held the end that the listener had seen, and V24 takes that as proof.
 
-**Why it is open.** Such a disk looks like that of a device that was silent. A fix must either hold a join until the disk has taken it, or raise a gap after every restart. Neither was tried.
+**Fix.** A node that fails to write its register takes the last newline off the file, which a full disk allows. A later run trusts no end in a file that is torn or damaged. *Cost:* one needless gap after such a restart.
 
-**Test.** `UnheardTest.norDoesOneWhoseDiskTookNoWritesMeanwhile`, which is expected to fail.
+**What stays open.** A disk that is read-only is, byte for byte, that of a device that was silent. To hold the join would take a node with a failed disk out of its groups. To raise a gap after every restart would break the promise that a calm leave and return cause none.
+
+**Test.** `RecordLogTest.aLogThatCouldNotBeWrittenToVouchesForNoEndOfAMembership`. `UnheardTest.norDoesOneWhoseDiskTookNoWritesMeanwhile` has the read-only disk, and is expected to fail.
 
 **Found by** a tester of the fixes, a model.

@@ -22,4 +22,9 @@ public interface Outlet {
   default boolean hasRoom() {
     return backlogBytes() < allowanceBytes();
   }
+
+  /** Whether the client has closed its end, though the node may have yet to read that far. */
+  default boolean hasHungUp() {
+    return false;
+  }
 }

@@ -20,7 +20,11 @@ final class Returns {
   private boolean hasOverflowed;
 
   boolean mayBeReturning(String group) {
-    return hasOverflowed || cutOff.contains(group);
+    // Nothing orders a join after the end of another connection, which may still wait to be read.
+    return hasOverflowed
+        || cutOff.contains(group)
+        || unsaid.entrySet().stream()
+            .anyMatch(each -> each.getValue().contains(group) && each.getKey().hasHungUp());
   }
 
   void onJoin(Session session, String group) {

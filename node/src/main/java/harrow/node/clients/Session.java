@@ -148,4 +148,8 @@ public final class Session {
     connected = false;
     inboxes.values().forEach(Inbox::end);
   }
+
+  boolean hasHungUp() {
+    return outlet.hasHungUp();
+  }
 }

@@ -111,6 +111,11 @@ final class Connection implements Outlet, Lines.Sink {
   }
 
   @Override
+  public boolean hasHungUp() {
+    return broken || inputEnded || (stream instanceof NativeChannel direct && direct.isBroken());
+  }
+
+  @Override
   public long allowanceBytes() {
     return outbox.allowance();
   }

@@ -69,6 +69,11 @@ final class NativeChannel implements ByteChannel {
     return count;
   }
 
+  /** A write of no bytes fails only if the other end takes no more. */
+  boolean isBroken() {
+    return call(send, 0, MSG_NOSIGNAL) < 0;
+  }
+
   /** Once the channel is closed, its descriptor may be another's. */
   private int call(MemorySegment function, int length, int flags) {
     return isOpen() ? Downcall.invoke(function, socket, stage.address, length, flags, 0) : -1;

@@ -1,9 +1,13 @@
 package harrow.node.state;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -25,7 +29,8 @@ final class RecordFormat {
   /** Some 400,000 records of ordinary length. */
   private static final int MAX_BYTES = 64 << 20;
 
-  record Contents(Map<String, List<byte[]>> tables, int damagedLines) {}
+  /** A file that is torn ends within a line, and may lack later ones. */
+  record Contents(Map<String, List<byte[]>> tables, int damagedLines, boolean isTorn) {}
 
   private RecordFormat() {}
 
@@ -74,10 +79,26 @@ final class RecordFormat {
       if (lacksHeader && tables.isEmpty()) {
         throw new IOException("it does not begin with '" + HEADER + "'");
       }
-      return new Contents(tables, damaged);
+      try (FileChannel whole = FileChannel.open(file)) {
+        return new Contents(tables, damaged, !endsALine(whole));
+      }
     } catch (IllegalArgumentException e) {
       throw new IOException("a record is not base64", e);
     }
+  }
+
+  /** Takes off the last newline, which loses no record, and which even a full disk allows. */
+  static void tear(Path file) throws IOException {
+    try (FileChannel channel = FileChannel.open(file, READ, WRITE)) {
+      if (endsALine(channel)) {
+        channel.truncate(channel.size() - 1).force(true);
+      }
+    }
+  }
+
+  private static boolean endsALine(FileChannel channel) throws IOException {
+    ByteBuffer last = ByteBuffer.allocate(1);
+    return channel.size() > 0 && channel.read(last, channel.size() - 1) == 1 && last.get(0) == '\n';
   }
 
   private static String checksum(String table, String data) {

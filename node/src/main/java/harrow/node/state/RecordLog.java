@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import harrow.crypto.DirectorySync;
+import harrow.protocol.api.Memory;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -88,6 +89,9 @@ final class RecordLog implements Closeable {
     try {
       RecordFormat.Contents contents = RecordFormat.read(file);
       written = contents.tables();
+      if (contents.isTorn() || contents.damagedLines() > 0) {
+        written.keySet().removeIf(table -> table.startsWith(Memory.ENDS));
+      }
       if (contents.damagedLines() > 0) {
         warn.accept(
             "skipped "
@@ -246,10 +250,21 @@ final class RecordLog implements Closeable {
   private void retryLater(Map<String, List<byte[]>> tables, IOException cause) {
     closeLog();
     unsaved.compareAndSet(null, tables);
+    markAsBehind();
     if (retries == null && !writer.isShutdown()) {
       warn.accept("cannot save the register, and will keep trying: " + cause);
       int gap = StateDirectory.RETRY_S;
       retries = writer.scheduleWithFixedDelay(this::write, gap, gap, TimeUnit.SECONDS);
+    }
+  }
+
+  private void markAsBehind() {
+    try {
+      if (!released) {
+        RecordFormat.tear(file);
+      }
+    } catch (IOException _) {
+      // The failure that led here is reported, and this is tried again with it.
     }
   }
 

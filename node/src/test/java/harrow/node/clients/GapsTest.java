@@ -7,7 +7,6 @@ import harrow.node.clients.Notice.Gap;
 import harrow.node.clients.Pair.Client;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Status;
-import harrow.testing.OpenBug;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -158,10 +157,11 @@ class GapsTest {
   }
 
   @Test
-  @OpenBug(id = "B704", failsWith = "gaps of the new connection")
   void soIsOneWhoseJoinOvertakesTheEndOfItsOldConnection() {
     ana.awaitMembers(1);
     Client old = resume(Position.UNSAID);
+    assertThat(gaps(resume(Position.UNSAID))).as("of a second program").isEmpty();
+    old.hasHungUp = true;
     Client again = resume(Position.UNSAID);
     pair.ana.disconnect(pair.nowUs, old.session);
     pair.runFor(1_000_000);

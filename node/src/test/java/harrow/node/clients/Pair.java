@@ -55,6 +55,7 @@ final class Pair {
     final Switchboard node;
     final Session session;
     long backlogBytes;
+    boolean hasHungUp;
 
     Client(Switchboard node) {
       this.node = node;
@@ -69,6 +70,11 @@ final class Pair {
     @Override
     public long backlogBytes() {
       return backlogBytes;
+    }
+
+    @Override
+    public boolean hasHungUp() {
+      return hasHungUp;
     }
 
     Client ask(Request request) {

@@ -61,7 +61,8 @@ class ClosingClientTest {
   @BeforeEach
   void keepAnOrder(@TempDir Path directory) throws IOException {
     Entropy entropy = Entropy.seeded(1);
-    var identity = CertificateAuthority.create(entropy).issue("ana", List.of("ops"), entropy);
+    var identity =
+        CertificateAuthority.create(entropy).issue("ana", List.of("ops", "maps"), entropy);
     var settings = new Engine.Settings(identity, Alone.HERE, "", List.of(), List.of());
     var node =
         new Switchboard(
@@ -103,6 +104,19 @@ class ClosingClientTest {
     try (SocketChannel second = served.connect()) {
       Served.say(second, JOIN);
       assertThat(heard(second)).contains("view").doesNotContain("halt");
+    }
+  }
+
+  @Test
+  void aJoinThatIsReadBeforeTheEndOfTheLastConnectionGetsAGap() throws IOException {
+    try (SocketChannel second = served.connect()) {
+      try (SocketChannel first = served.connect()) {
+        Served.say(first, "{'op':'join','group':'maps'}");
+        assertThat(heard(first)).contains("view").doesNotContain("rejoin");
+      }
+      Served.say(second, "{'op':'join','group':'maps'}");
+
+      assertThat(heard(second)).contains("rejoin");
     }
   }
 

@@ -3,6 +3,7 @@ package harrow.node.state;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harrow.protocol.api.Memory;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -149,6 +150,27 @@ class RecordLogTest {
       flushed.set(true);
 
       assertThat(vouchedFor).doesNotContain(lost);
+    }
+  }
+
+  @Test
+  void aLogThatCouldNotBeWrittenToVouchesForNoEndOfAMembership() throws Exception {
+    Map<String, List<byte[]>> tables =
+        Map.of(Memory.ENDS, List.of(new byte[1]), "ops", List.of(new byte[1]));
+    try (RecordLog log = open()) {
+      log.save(tables);
+    }
+    RecordLog.Sync full =
+        _ -> {
+          throw new IOException("No space left on device");
+        };
+    try (RecordLog log = new RecordLog(file(), warnings::add, full)) {
+      assertThat(log.load()).containsOnlyKeys(Memory.ENDS, "ops");
+      log.save(tables);
+    }
+
+    try (RecordLog log = open()) {
+      assertThat(log.load()).containsOnlyKeys("ops");
     }
   }
 

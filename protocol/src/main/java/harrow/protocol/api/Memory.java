@@ -20,6 +20,12 @@ public record Memory(
     long uplinkRate) {
   public static final Memory EMPTY = new Memory(List.of(), List.of());
 
+  /**
+   * The names of the tables that say where memberships ended begin so (V24). A disk that may have
+   * lost later records must not hand those back, since they vouch for the device's silence.
+   */
+  public static final String ENDS = "ended";
+
   public Memory(List<Address> peers, List<byte[]> revocations) {
     this(peers, revocations, Map.of());
   }

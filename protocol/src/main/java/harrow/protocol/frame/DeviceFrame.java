@@ -34,7 +34,7 @@ public sealed interface DeviceFrame extends Frame {
     }
   }
 
-  /** The sender no longer belongs to that group, and this is its signed leave (G8). */
+  /** The sender's signed leave of that group, or its join under a new credential (G8). */
   record Resign(String group, byte[] registration) implements DeviceFrame {
     @Override
     public void write(Writer out) {

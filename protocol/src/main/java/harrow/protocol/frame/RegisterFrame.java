@@ -12,6 +12,7 @@ import java.util.List;
 public sealed interface RegisterFrame extends Frame.ForGroup {
   static List<Kind> kinds() {
     return List.of(
+        new Kind(6, Headcount.class, in -> new Headcount(in.text(), in.text(), in.blob())),
         new Kind(
             7,
             Sightings.class,
@@ -141,6 +142,18 @@ public sealed interface RegisterFrame extends Frame.ForGroup {
     @Override
     public void write(Writer out) {
       out.number(belonging).list(sightings, (sighting, w) -> w.blob(sighting));
+    }
+  }
+
+  /**
+   * A summary of whom a member knows to belong, while it has yet to name them all (G13).
+   *
+   * @param teller empty for the sender itself, or else a member that went before it had named them
+   */
+  record Headcount(String group, String teller, byte[] census) implements RegisterFrame {
+    @Override
+    public void write(Writer out) {
+      out.text(teller).blob(census);
     }
   }
 }

@@ -152,6 +152,10 @@ final class Neighbour {
         // It was sent before the two were neighbours, and their comparison answers it.
         return;
       }
+      case RegisterFrame.Headcount theirs -> {
+        sightings.receive(theirs);
+        return;
+      }
       case RegisterFrame.Sightings theirs -> {
         sightings.receive(theirs);
         return;
@@ -284,9 +288,9 @@ final class Neighbour {
     return isCompared && saidDone && !inbox.mayConcernAbsent(roster) && sightings.hasTakenAll();
   }
 
-  /** How many devices it has said to belong, if it has yet to name them all. Otherwise 0. */
-  int unfinishedCount() {
-    return isDone() ? 0 : sightings.countHeard();
+  /** Whom it has said to belong, if it has yet to name them all. */
+  List<Census> unfinished() {
+    return isDone() ? List.of() : sightings.heard();
   }
 
   /**
@@ -295,10 +299,12 @@ final class Neighbour {
    * @param sideIsDone whether this node holds all that its own side knows of absent devices
    * @param isCalm whether no view is changing, so that there is time for bulk
    */
-  void tell(boolean sideIsDone, boolean isCalm, Register.Absent absent) {
+  void tell(
+      boolean sideIsDone, boolean isCalm, Register.Absent absent, List<Unfinished.Doubt> doubts) {
     sightings.review(absent);
     boolean isMember = roster.indexOf(link.name()) >= 0;
     if (isMember) {
+      sightings.share(doubts);
       sightings.tell(isCalm);
     }
     tellRegistrations(sideIsDone && sightings.hasGivenAll(), isCalm, !absent.names().isEmpty());

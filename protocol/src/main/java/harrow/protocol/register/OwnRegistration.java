@@ -12,6 +12,7 @@ import harrow.protocol.roster.Member;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Station;
 import harrow.protocol.wire.Reader;
+import harrow.protocol.wire.Writer;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -23,7 +24,10 @@ final class OwnRegistration {
   private enum Wish {
     NONE,
     JOIN,
-    LEAVE
+    LEAVE,
+    /** These two are from an earlier run, and so from a disk that may be an old one. */
+    EARLIER_JOIN,
+    EARLIER_LEAVE
   }
 
   /** Two copies of one device that wish otherwise would outbid each other for ever. */
@@ -34,14 +38,36 @@ final class OwnRegistration {
 
   private static final int MAX_NOTED = 16;
 
-  private static final List<byte[]> LEAVE_IS_OWED = List.of(new byte[] {1});
-  private static final List<byte[]> NOTHING_IS_OWED = List.of(new byte[] {0});
+  /**
+   * What this device has yet to get across.
+   *
+   * @param leave whether that is a leave which no member has noted
+   * @param tag that of its last leave (see {@link Serials})
+   * @param isBlind whether it came from a disk that held no registration of this device
+   * @param join whether that is a join which no member is known to have
+   */
+  private record Owed(boolean leave, int tag, boolean isBlind, boolean join) {
+    static final Owed NOTHING = new Owed(false, Serials.NO_TAG, false, false);
+
+    byte[] encode() {
+      return new Writer(8).flag(leave).number(tag).flag(isBlind).flag(join).toBytes();
+    }
+
+    static Owed read(Reader in) {
+      boolean leave = in.flag();
+      return in.remaining() == 0
+          ? new Owed(leave, Serials.NO_TAG, false, false)
+          : new Owed(leave, in.upTo(Serials.NO_TAG), in.flag(), in.flag());
+    }
+  }
 
   final Register register;
   private final Station station;
   private final Set<Link> told = new HashSet<>();
   private final Set<String> notedBy = new TreeSet<>();
   private Wish wish = Wish.NONE;
+  private Owed owed = Owed.NOTHING;
+  private boolean knowsItsPast;
   private List<byte[]> records = List.of();
   private @Nullable Address reviewedAddress;
   private long correctedUs = Agenda.LONG_AGO;
@@ -52,15 +78,31 @@ final class OwnRegistration {
     this.register = register;
   }
 
-  /**
-   * A leave that no member has noted may yet have to outbid a join that this disk never held. Once
-   * it is noted it stands by its number alone, or an old disk would undo every later join. A join
-   * that the disk does hold outweighs the record, which may be stale.
-   */
   void restore(byte[] record) {
-    boolean isOwed = new Reader(record).flag() && !belongs();
-    records = isOwed ? LEAVE_IS_OWED : NOTHING_IS_OWED;
-    wish = isOwed && isGranted() ? Wish.LEAVE : Wish.NONE;
+    owed = Owed.read(new Reader(record));
+    records = List.of(record);
+  }
+
+  /**
+   * A leave may yet have to outbid a join that this disk never held. Once it is noted, and unless
+   * it was blind, it stands by its number alone, or an old disk would undo later joins. A join that
+   * the disk does hold outweighs the record, which may be stale.
+   */
+  void onRestored() {
+    knowsItsPast = register.find(station.identity.name()) != null;
+    if (isGranted() && !belongs() && (owed.leave || (owed.isBlind && owed.tag != Serials.NO_TAG))) {
+      wish = Wish.EARLIER_LEAVE;
+    } else if (isGranted()
+        && register.find(station.identity.name()) instanceof Registration last
+        && last.isJoin()
+        && last.credential().generation() < signer().credential().generation()
+        && !signer().credential().follows(last.credential().generation())) {
+      // The earlier credential may soon be revoked, as at a deputy's end, and its join with it.
+      sign(true);
+      owe(new Owed(false, Serials.NO_TAG, false, true));
+    } else if (isGranted() && belongs() && owed.join && owed.isBlind) {
+      wish = Wish.EARLIER_JOIN;
+    }
   }
 
   /** What the disk should keep. It is the same list until something has changed. */
@@ -68,8 +110,11 @@ final class OwnRegistration {
     return records;
   }
 
-  private void oweNothing() {
-    records = records.isEmpty() ? records : NOTHING_IS_OWED;
+  private void owe(Owed next) {
+    if (!next.equals(owed)) {
+      owed = next;
+      records = List.of(next.encode());
+    }
   }
 
   private boolean isGranted() {
@@ -78,10 +123,23 @@ final class OwnRegistration {
 
   void join() {
     wish = Wish.JOIN;
-    oweNothing();
+    boolean isNews = owed.join || isAtOdds();
+    owe(new Owed(false, Serials.NO_TAG, isNews && (owed.isBlind || !knowsItsPast), isNews));
     if (isAtOdds()) {
       sign();
     }
+  }
+
+  /** A member has compared its register with this one, and this device's join stands. */
+  void onCaughtUp() {
+    if (wish == Wish.JOIN && !isAtOdds()) {
+      knowsItsPast = true;
+      owe(Owed.NOTHING);
+    }
+  }
+
+  private boolean wishesToJoin() {
+    return wish == Wish.JOIN || wish == Wish.EARLIER_JOIN;
   }
 
   /** Returns the members that have said that they hold the leave. */
@@ -89,6 +147,10 @@ final class OwnRegistration {
     boolean isNew = wish != Wish.LEAVE;
     wish = Wish.LEAVE;
     if (isNew) {
+      int tag =
+          Serials.tagFor(
+              station.runKey.id(), held() instanceof Registration held ? held.serial() : 0);
+      owe(new Owed(true, tag, owed.isBlind || !knowsItsPast, false));
       sign();
     } else if (notedBy.isEmpty()) {
       told.clear();
@@ -100,6 +162,13 @@ final class OwnRegistration {
    * Signs again if a peer has shown a higher serial number of its own, or if the node has moved.
    */
   void review() {
+    if (wish == Wish.EARLIER_LEAVE
+        && register.find(station.identity.name()) instanceof Registration latest
+        && Serials.isJoinAfter(owed.tag, latest.serial())) {
+      // This disk has been put back, and the device had joined again meanwhile.
+      wish = Wish.NONE;
+      owe(Owed.NOTHING);
+    }
     if (isAtOdds() && station.agenda.due(correctedUs + CORRECTION_GAP_US)) {
       correctedUs = station.nowUs();
       sign();
@@ -115,12 +184,16 @@ final class OwnRegistration {
 
   private boolean isAtOdds() {
     return wish != Wish.NONE
-        && !(held() instanceof Registration held && held.isJoin() == (wish == Wish.JOIN));
+        && !(held() instanceof Registration held && held.isJoin() == wishesToJoin());
   }
 
   private void sign() {
+    sign(wishesToJoin());
+  }
+
+  private void sign(boolean joins) {
     int last = held() instanceof Registration held ? held.serial() : 0;
-    int serial = last + (Registration.isJoin(last) == (wish == Wish.JOIN) ? 2 : 1);
+    int serial = joins ? Serials.joinAfter(last) : Serials.leaveAfter(last, owed.tag);
     if (serial > Member.MAX_SERIAL) {
       // Only a copy of this device's key could have used the numbers up.
       return;
@@ -133,7 +206,7 @@ final class OwnRegistration {
       register.put(next);
       told.clear();
       notedBy.clear();
-      records = next.isJoin() ? records : LEAVE_IS_OWED;
+      owe(joins ? owed : new Owed(true, owed.tag, owed.isBlind, false));
     }
   }
 
@@ -162,7 +235,7 @@ final class OwnRegistration {
 
   /** A leave that an earlier run saw noted does not count, since the disk may be an old one. */
   boolean isSureToHaveLeft() {
-    return wish == Wish.LEAVE;
+    return wish == Wish.LEAVE || (wish == Wish.EARLIER_LEAVE && owed.leave);
   }
 
   boolean belongs() {
@@ -172,7 +245,16 @@ final class OwnRegistration {
   }
 
   boolean hasLeft() {
-    return wish == Wish.LEAVE || (wish == Wish.NONE && heldLeave() != null);
+    return wish == Wish.NONE ? heldLeave() != null : !wishesToJoin();
+  }
+
+  /** Whether it has a registration that no tree will carry. */
+  boolean hasNews() {
+    return hasLeft() || (owed.join && !register.hasMembership());
+  }
+
+  private @Nullable Registration news() {
+    return hasLeft() ? heldLeave() : isGranted() ? held() : null;
   }
 
   /** It may have been signed under an earlier credential, and is none the worse for that. */
@@ -185,9 +267,9 @@ final class OwnRegistration {
         : null;
   }
 
-  /** A device that has left is in no tree, so it tells each peer that it talks to anyway (G8). */
-  void announceLeave(Links links) {
-    if (!(heldLeave() instanceof Registration leave)) {
+  /** A device that is in no tree tells each peer that it talks to anyway (G8). */
+  void announce(Links links) {
+    if (!(news() instanceof Registration news)) {
       return;
     }
     if (notedBy.isEmpty() && station.nowUs() - toldUs >= RETELL_US) {
@@ -201,7 +283,7 @@ final class OwnRegistration {
           && !link.isFlooded()
           && told.add(link)) {
         toldUs = station.nowUs();
-        new Resign(register.group, leave.encoded()).sendTo(link);
+        new Resign(register.group, news.encoded()).sendTo(link);
       }
     }
   }
@@ -213,12 +295,12 @@ final class OwnRegistration {
     }
     var _ = register.offer(theirs);
     review();
-    if (heldLeave() instanceof Registration leave) {
-      if (leave.isLaterThan(theirs)) {
+    if (hasNews() && news() instanceof Registration news) {
+      if (news.isLaterThan(theirs)) {
         told.remove(member);
       } else if (notedBy.size() < MAX_NOTED) {
         notedBy.add(member.name());
-        oweNothing();
+        owe(news.isJoin() ? Owed.NOTHING : new Owed(false, owed.tag, owed.isBlind, false));
       }
     }
   }

@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,7 +68,7 @@ final class Register {
   private Map<String, Integer> changesInPeriod = new HashMap<>();
   private long periodUs = Agenda.LONG_AGO;
   private @Nullable Consumer<String> listener;
-  private IntConsumer turnover = _ -> {};
+
   private byte @Nullable [] digest;
   private long version;
 
@@ -82,11 +81,6 @@ final class Register {
   /** A membership hears the name of each device whose registration changes. Null ends that. */
   void listen(@Nullable Consumer<String> membership) {
     listener = membership;
-  }
-
-  /** The hearer gets -1 when a device signs that it leaves, and 1 when it signs that it is back. */
-  void onTurnover(IntConsumer hearer) {
-    turnover = hearer;
   }
 
   boolean hasMembership() {
@@ -118,15 +112,11 @@ final class Register {
   /** Takes one that has been checked, signed here, or read from this node's own disk. */
   void put(Registration registration) {
     String device = registration.device();
-    boolean belonged = belongs(device);
-    boolean isFirst = signed.put(device, registration) == null;
+    signed.put(device, registration);
     sighted.computeIfPresent(device, (_, seen) -> seen.isCoveredBy(registration) ? null : seen);
     digest = null;
     version++;
     joinTimes.onChanged(device, latestJoin(device));
-    if (belonged ? !belongs(device) : !isFirst && belongs(device)) {
-      turnover.accept(belonged ? -1 : 1);
-    }
     if (listener != null) {
       listener.accept(device);
     }
@@ -282,15 +272,17 @@ final class Register {
     return sighting.isJoin() && station.credentials.find(sighting.credential()) == null;
   }
 
-  /** If the revoked device was here, it may have invented those who are unproved. */
-  void onRevocation() {
-    if (dropRevoked()) {
+  /** Returns whether the revoked device was here. It may then have invented the unproved. */
+  boolean onRevocation() {
+    boolean wasHere = dropRevoked();
+    if (wasHere) {
       // They are overwritten rather than removed, since the disk only ever adds records.
       sighted.values().stream()
           .filter(this::isUnproved)
           .toList()
           .forEach(seen -> put(Sighting.of(seen.credential(), 0)));
     }
+    return wasHere;
   }
 
   /** Returns whether there were any. */
@@ -367,6 +359,23 @@ final class Register {
     return seen.isJoin()
         && !(signed.get(seen.credential().device()) instanceof Registration held
             && seen.isCoveredBy(held));
+  }
+
+  Census census() {
+    return Census.of(serials());
+  }
+
+  boolean covers(Census census) {
+    return census.isCoveredBy(serials(), station.revocations.names());
+  }
+
+  private Map<String, Integer> serials() {
+    Map<String, Integer> serials = new HashMap<>();
+    signed.forEach((device, each) -> serials.put(device, each.serial()));
+    sighted.values().stream()
+        .filter(this::stands)
+        .forEach(each -> serials.put(each.credential().device(), each.serial()));
+    return serials;
   }
 
   /** Whether that device has ever joined, visited or left. */

@@ -172,8 +172,8 @@ public final class RegisterExchange {
   }
 
   private void noteIfUnfinished(Neighbour lost) {
-    if (lost.unfinishedCount() > absent.belonging()) {
-      unfinished.add(lost.link.name(), lost.unfinishedCount());
+    for (Census census : lost.unfinished()) {
+      unfinished.add(new Unfinished.Doubt(lost.link.name(), census), true);
     }
   }
 
@@ -209,16 +209,15 @@ public final class RegisterExchange {
   private boolean isComplete(Register.Absent list, Roster view) {
     return hasCaughtUp
         && !list.hasUnnamed()
-        && !hasSignOfMore(list, view)
+        && !hasSignOfMore(view)
         && !crossCheck.mayKnowMore()
         && !corroboration.isLacking(view)
         && !anyNeighbour(Neighbour::mayKnowMore);
   }
 
   /** Whether more may belong than any member of the view can name. */
-  private boolean hasSignOfMore(Register.Absent list, Roster view) {
-    return unfinished.exceed(list.belonging(), view)
-        || registrar.otherVersions.mayBelongTo(register);
+  private boolean hasSignOfMore(Roster view) {
+    return !unfinished.in(view).isEmpty() || registrar.otherVersions.mayBelongTo(register);
   }
 
   private boolean exchangeIfDue(boolean isCalm) {
@@ -268,6 +267,9 @@ public final class RegisterExchange {
       changed |= hasCaughtUp;
     }
     isBehind = !hasCaughtUp || anyNeighbour(Neighbour::mayKnowMore);
+    if (!isBehind) {
+      own.onCaughtUp();
+    }
     tell(isCalm);
     if (isCalm && !isBehind) {
       crossCheck.chooseWitnesses(neighbours.keySet());
@@ -290,14 +292,15 @@ public final class RegisterExchange {
         above |= tree.isParent(each.link);
       }
     }
-    boolean doubts = hasSignOfMore(absent, roster);
+    boolean doubts = hasSignOfMore(roster);
     for (Neighbour each : neighbours.values()) {
       boolean waits =
           tree.edge(each.link) != null ? below > 0 : above || below > (each.mayKnowMore() ? 1 : 0);
       each.tell(
           !waits && !doubts && (!absent.hasUnnamed() || shared.include(each.link.name())),
           isCalm,
-          absent);
+          absent,
+          unfinished.in(roster));
     }
     // Another is first next time, so that they share the pacer.
     if (neighbours.pollFirstEntry() instanceof Map.Entry<Link, Neighbour> first) {

@@ -2,6 +2,7 @@ package harrow.protocol.register;
 
 import static harrow.protocol.wire.MalformedException.require;
 
+import harrow.protocol.api.Memory;
 import harrow.protocol.frame.DeviceFrame.Challenge;
 import harrow.protocol.frame.DeviceFrame.Noted;
 import harrow.protocol.frame.DeviceFrame.Resign;
@@ -32,12 +33,13 @@ public final class Registrar implements Service {
   private static final String SIGNED = "signed";
   private static final String SIGHTED = "sighted";
   private static final String OWED = "owed";
-  private static final String ENDED = "ended";
+  private static final String ENDED = Memory.ENDS;
   private static final String UNFINISHED = "unfinished";
+  private static final String DOUBTS = "doubts";
   private static final String SINCE = "since";
   private static final String OTHER_VERSIONS = "other-versions";
   private static final List<String> OF_A_GROUP =
-      List.of(SIGNED, SIGHTED, OWED, ENDED, UNFINISHED, SINCE);
+      List.of(SIGNED, SIGHTED, OWED, ENDED, UNFINISHED, DOUBTS, SINCE);
 
   /** One group's register, and the version of it that the disk has been given. */
   private final class Kept {
@@ -117,7 +119,10 @@ public final class Registrar implements Service {
         record -> kept.register.joinTimes.restore(record, kept.register::belongs));
     restore(table(ENDED, group), kept.last::restore);
     restore(table(OWED, group), kept.own::restore);
-    restore(table(UNFINISHED, group), kept.unfinished::restore);
+    kept.own.onRestored();
+    restore(table(UNFINISHED, group), kept.unfinished::restoreCounts);
+    tables.remove(table(UNFINISHED, group));
+    restore(table(DOUBTS, group), kept.unfinished::restore);
     if (kept.register.registrations().size() > 1) {
       kept.crossCheck.onRestored();
     }
@@ -240,7 +245,12 @@ public final class Registrar implements Service {
 
   @Override
   public void onRevocation() {
-    byGroup.values().forEach(kept -> kept.register.onRevocation());
+    for (Kept kept : byGroup.values()) {
+      kept.unfinished.checkAgain();
+      if (kept.register.onRevocation()) {
+        kept.unfinished.onRevocation();
+      }
+    }
   }
 
   @Override
@@ -254,9 +264,9 @@ public final class Registrar implements Service {
       announcedUs = station.nowUs();
       otherVersions.poll();
       for (Kept kept : byGroup.values()) {
-        if (kept.own.hasLeft()) {
+        if (kept.own.hasNews()) {
           kept.own.review();
-          kept.own.announceLeave(links);
+          kept.own.announce(links);
         }
       }
     }
@@ -285,7 +295,7 @@ public final class Registrar implements Service {
         changed = true;
         tables.put(table(OWED, register.group), kept.savedOwed);
         tables.put(table(ENDED, register.group), kept.savedEnd);
-        tables.put(table(UNFINISHED, register.group), kept.savedUnfinished);
+        tables.put(table(DOUBTS, register.group), kept.savedUnfinished);
       }
       if (kept.savedJoinTimes != register.joinTimes.version()) {
         kept.savedJoinTimes = register.joinTimes.version();

@@ -2,8 +2,11 @@ package harrow.protocol.register;
 
 import static java.util.function.Predicate.not;
 
+import harrow.protocol.frame.RegisterFrame.Headcount;
 import harrow.protocol.frame.RegisterFrame.Sightings;
 import harrow.protocol.link.Link;
+import harrow.protocol.register.Unfinished.Doubt;
+import harrow.protocol.wire.Reader;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -11,12 +14,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Passes the names of absent devices to one neighbour and takes its names, where no registration
  * can be relied on to do so before one of the two goes away (G13).
  */
 final class SightingExchange {
+  /** That of so many devices is shorter than one registration. */
+  private static final int SMALL_CENSUS = 128;
+
   private final Registrar registrar;
   private final Register register;
   private final Link link;
@@ -41,6 +48,10 @@ final class SightingExchange {
   private boolean hasOverflowed;
   private int countTold;
   private int countHeard;
+  private @Nullable Census heard;
+
+  /** The doubts that the neighbour has been given. */
+  private final Set<Doubt> sharedDoubts = new HashSet<>();
 
   SightingExchange(Registrar registrar, Register register, Link link, SharedViews shared) {
     this.registrar = registrar;
@@ -54,12 +65,22 @@ final class SightingExchange {
     told.clear();
     isStale = true;
     countTold = 0;
+    sharedDoubts.clear();
     hasSpoken = false;
   }
 
   /** The neighbour may no longer share this node's sightings. */
   void onView() {
     isStale = true;
+  }
+
+  void receive(Headcount frame) {
+    Census census = Census.read(new Reader(frame.census()));
+    if (frame.teller().isEmpty()) {
+      heard = census;
+    } else {
+      registrar.unfinished(register.group).add(new Doubt(frame.teller(), census), false);
+    }
   }
 
   void receive(Sightings frame) {
@@ -96,9 +117,23 @@ final class SightingExchange {
     return verdict != Register.Verdict.LACKS_CREDENTIAL && verdict != Register.Verdict.TOO_SOON;
   }
 
-  /** How many devices the neighbour last said to belong, or 0 once as many are known here. */
-  int countHeard() {
-    return countHeard;
+  /** Whom the neighbour has said to belong, and how many if it has learned of more since. */
+  List<Census> heard() {
+    Census counted = new Census(countHeard, 0, List.of());
+    if (heard == null) {
+      return countHeard == 0 ? List.of() : List.of(counted);
+    }
+    return countHeard > heard.count() ? List.of(heard, counted) : List.of(heard);
+  }
+
+  /** Passes on those that it has not been given, so that they outlast this node. */
+  void share(List<Doubt> doubts) {
+    sharedDoubts.retainAll(doubts);
+    for (Doubt doubt : doubts) {
+      if (!link.isFlooded() && sharedDoubts.add(doubt)) {
+        new Headcount(register.group, doubt.teller(), doubt.census().encode()).sendTo(link);
+      }
+    }
   }
 
   boolean hasTakenAll() {
@@ -145,9 +180,14 @@ final class SightingExchange {
     }
   }
 
-  /** The rest must wait. Meanwhile it is given the names, or if they are many, their number. */
+  /** The rest must wait. Meanwhile it is given the names, or if they are many, their census. */
   void forewarn() {
     if (absent.belonging() > countTold && (absent.hasUnnamed() || !absent.names().isEmpty())) {
+
+      // A large group's is long, and would be sent again with each frame that this node is given.
+      if (countTold == 0 || absent.belonging() <= SMALL_CENSUS) {
+        new Headcount(register.group, "", register.census().encode()).sendTo(link);
+      }
       countTold = absent.belonging();
       send(isFew() ? absent.names().stream().filter(not(told::contains)).toList() : List.of());
     }

@@ -158,6 +158,7 @@ final class Forgeries {
             new RegisterFrame.Listing(GROUP, true, List.of()),
             new RegisterFrame.Inquiry(GROUP, 1, 1),
             new RegisterFrame.Sightings(GROUP, 99, List.of()),
+            new RegisterFrame.Headcount(GROUP, "nobody", new byte[] {99, 0, 0}),
             new RegisterFrame.Attest(GROUP, 1, true),
             new RegisterFrame.Attestation(GROUP, 1, "ann", new byte[64]),
             new RegisterFrame.Want(GROUP, false, List.of(1L)),

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harrow.protocol.api.Memory;
 import harrow.protocol.api.Status;
 import harrow.protocol.frame.Frame;
+import harrow.protocol.frame.RegisterFrame.Headcount;
 import harrow.protocol.frame.RegisterFrame.Sightings;
 import harrow.protocol.frame.RegisterFrame.Updates;
 import harrow.protocol.frame.RollCallFrame.Answer;
@@ -17,6 +18,7 @@ import harrow.protocol.network.Network;
 import harrow.protocol.ordering.View;
 import harrow.protocol.roster.Delta;
 import harrow.protocol.roster.Member;
+import harrow.testing.OpenBug;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -149,6 +151,49 @@ class CorroborationTest {
     assertIsNotDeceived(newcomer, lost);
   }
 
+  @Test
+  @OpenBug(id = "B783", failsWith = "a short list is called complete")
+  void norDoesItSucceedInAViewOfTwo() {
+    Host lost = loseOne();
+    loseOne();
+    loseOne();
+    Host newcomer = arrive();
+    settle();
+
+    Status.Absence absence = absenceAt(newcomer);
+    assertThat(absence.complete() && !absence.missing().contains(lost.name()))
+        .as("a short list is called complete")
+        .isFalse();
+  }
+
+  @Test
+  @OpenBug(id = "B784", failsWith = "named although it never joined")
+  void norCanItHaveADeviceMissedByListingIt() {
+    Host visitor = mesh.start(mesh.enrol("visitor", GROUP), "site-0");
+    visitor.engine().visit(mesh.nowUs(), GROUP);
+    hosts.add(visitor);
+    settle();
+    View view = new Implant(visitor).view(GROUP);
+    Member belonging = view.roster().get(view.me()).withSerial(1);
+    hosts.removeLast().leave(GROUP);
+    settle();
+    Implant hand = new Implant(thief);
+    hand.tamper((from, frame) ->
+        List.of(
+            frame instanceof Answer answer && from.equals(hosts.get(1).name())
+                ? withJoiner(answer, belonging)
+                : frame));
+    hosts.removeLast().leave(GROUP);
+    mesh.runFor(2 * SECOND);
+    hand.tamper((_, frame) -> List.of(frame));
+    hosts.removeLast().leave(GROUP);
+    settle();
+
+    assertThat(absenceAt(hosts.getLast()).missing())
+        .as("named although it never joined")
+        .doesNotContain("visitor");
+  }
+
   private Host arrive() {
     Host newcomer = behindTheThief("new");
     new Implant(newcomer)
@@ -165,7 +210,7 @@ class CorroborationTest {
 
   private static Frame withheld(Frame frame) {
     return switch (frame) {
-      case Updates _, Sightings _ -> new Updates(GROUP, true, List.of());
+      case Updates _, Sightings _, Headcount _ -> new Updates(GROUP, true, List.of());
       default -> frame;
     };
   }

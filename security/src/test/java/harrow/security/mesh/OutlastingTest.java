@@ -12,7 +12,6 @@ import harrow.protocol.api.Status;
 import harrow.protocol.frame.RegisterFrame.Updates;
 import harrow.protocol.register.Registration;
 import harrow.protocol.session.Dials;
-import harrow.testing.OpenBug;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -107,7 +106,6 @@ class OutlastingTest {
   }
 
   @Test
-  @OpenBug(id = "B492", failsWith = "after its later join")
   void aDiskThatIsPutBackDoesNotRepeatItsLeave() {
     Host dan = arrive("dan", "far");
     dan.resign(GROUP);
@@ -122,7 +120,6 @@ class OutlastingTest {
   }
 
   @Test
-  @OpenBug(id = "B493", failsWith = "a short list is complete")
   void theDoubtOutlastsThoseWhoHadIt() {
     loseUnregistered(20);
     Host ben = mesh.start(mesh.enrol("ben", GROUP), "far", List.of(first.address()));
@@ -177,7 +174,24 @@ class OutlastingTest {
   }
 
   @Test
-  @OpenBug(id = "B694", failsWith = "a short list is complete")
+  void aDoubtEndsWhenAMemberThatItCountedComesWithTheRest() {
+    loseUnregistered(20);
+    Host cho = arrive("cho", "further");
+    mesh.runFor(10 * SECOND);
+    hosts.removeLast().leave(GROUP);
+    settle();
+    cutOffAtItsFirstView();
+    hosts.removeFirst().leave(GROUP);
+    mesh.runFor(6 * SECOND);
+    mesh.heal();
+    hosts.add(cho.join(GROUP));
+    settle();
+    mesh.runFor(30 * SECOND);
+
+    assertThat(hosts).allMatch(host -> absenceAt(host).complete());
+  }
+
+  @Test
   void aNewcomerIsNotTakenForTheDeviceThatWasNeverNamed() {
     loseUnregistered(1);
     Host ben = cutOffAtItsFirstView();
@@ -192,7 +206,6 @@ class OutlastingTest {
   }
 
   @Test
-  @OpenBug(id = "B695", failsWith = "after its leave")
   void aLeaveFromAnEmptiedDiskOutlastsBeingNotedByAStaleMember() {
     Host cho = arrive("cho", "far");
     Host dan = arrive("dan", "far");
@@ -212,6 +225,55 @@ class OutlastingTest {
     mesh.runFor(30 * SECOND);
 
     assertThat(absenceAt(first).missing()).as("after its leave").isEmpty();
+  }
+
+  /** Its later joins keep the mark of that leave, whatever addresses they are signed for. */
+  @Test
+  void norDoesAnEmptiedOneThatIsPutBackAfterItsLeaveWasNoted() {
+    Host dan = arrive("dan", "far");
+    dan.restart(Memory.EMPTY).resign(GROUP);
+    mesh.runFor(15 * SECOND);
+    Memory afterItsLeave = dan.disk();
+    dan.join(GROUP);
+    settle();
+    mesh.readdress(dan, OLD_NODE);
+    dan.restart(dan.disk()).join(GROUP);
+    settle();
+    hosts.remove(dan.restart(afterItsLeave));
+    mesh.runFor(30 * SECOND);
+
+    assertThat(absenceAt(first).missing()).containsExactly("dan");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aJoinThatNoMemberSawOutlastsARestart(boolean hadLeft) {
+    Host dan = mesh.start(mesh.enrol("dan", GROUP), "far", List.of(first.address()));
+    if (hadLeft) {
+      dan.resign(GROUP);
+      mesh.runFor(10 * SECOND);
+    }
+    mesh.split(List.of(dan));
+    mesh.awaitView(30 * SECOND, List.of(dan.restart(Memory.EMPTY).join(GROUP)));
+    dan.restart(dan.disk());
+    mesh.heal();
+    mesh.runFor(30 * SECOND);
+
+    assertThat(absenceAt(first).missing()).containsExactly("dan");
+  }
+
+  @Test
+  void aDeviceWithoutAClientStillBelongsOnceItsEarlierCredentialIsRevoked() {
+    Host earlier = arrive("ben", "far");
+    hosts.remove(earlier);
+    earlier.freeze(true);
+    byte[] revocation = mesh.ca.revoke("ben").encode();
+    mesh.start(mesh.enrol("ben", GROUP), "far", List.of(first.address())).restart(earlier.disk());
+    mesh.runFor(20 * SECOND);
+    first.revoke(revocation);
+    mesh.runFor(10 * SECOND);
+
+    assertThat(absenceAt(first).missing()).containsExactly("ben");
   }
 
   private Host cutOffAtItsFirstView() {

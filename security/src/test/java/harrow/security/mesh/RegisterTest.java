@@ -30,6 +30,7 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -56,15 +57,21 @@ class RegisterTest {
     all.add(late);
     mesh.awaitView(10 * SECOND, all);
     late.freeze(true);
+    hosts.forEach(Host::forgetEvents);
     restartAll();
 
     assertThat(hosts).allMatch(host -> absenceAt(host).missing().equals(List.of("late")));
     hosts.add(mesh.start(mesh.enrol("later", GROUP), "far").join(GROUP));
     settle();
     assertThat(absenceAt(hosts.getLast()).missing()).containsExactly("late");
-    assertThat(hosts.getLast().all(Event.Missing.class))
-        .map(Event.Missing::absence)
-        .allMatch(list -> !list.complete() || list.missing().contains("late"));
+    for (Host host : hosts) {
+      assertThat(
+              Stream.concat(
+                  host.all(Event.View.class).stream().map(Event.View::absence),
+                  host.all(Event.Missing.class).stream().map(Event.Missing::absence)))
+          .isNotEmpty()
+          .allMatch(list -> !list.complete() || list.missing().contains("late"));
+    }
   }
 
   @ParameterizedTest
@@ -195,13 +202,15 @@ class RegisterTest {
     mesh.runFor(5 * SECOND);
     lost.join(GROUP);
     settle();
+    View view = new Implant(lost).view(GROUP);
+    int join = view.roster().get(view.me()).serial();
     loseOne();
     Implant thief = new Implant(hosts.getLast());
     for (byte[] leave :
         List.of(
-            signed(lost.identity(), GROUP, 2),
-            signed(lost.identity(), "maps", 8),
-            forged(lost.identity(), 8))) {
+            signed(lost.identity(), GROUP, join - 1),
+            signed(lost.identity(), "maps", join + 5),
+            forged(lost.identity(), join + 5))) {
       for (Host victim : hosts.subList(0, 2)) {
         thief.say(victim, new Updates(GROUP, true, List.of(leave)));
         thief.say(victim, new Resign(GROUP, leave));
@@ -211,7 +220,8 @@ class RegisterTest {
     }
 
     thief.say(
-        hosts.getFirst(), new Updates(GROUP, true, List.of(signed(lost.identity(), GROUP, 8))));
+        hosts.getFirst(),
+        new Updates(GROUP, true, List.of(signed(lost.identity(), GROUP, join + 5))));
     mesh.runFor(SECOND);
     assertThat(absenceAt(hosts.getFirst()).missing()).as("after a true leave").isEmpty();
   }
@@ -467,7 +477,9 @@ class RegisterTest {
   }
 
   private static boolean namesDevices(Frame frame) {
-    return frame instanceof Updates || frame instanceof RegisterFrame.Sightings;
+    return frame instanceof Updates
+        || frame instanceof RegisterFrame.Sightings
+        || frame instanceof RegisterFrame.Headcount;
   }
 
   private static void dropRegistrations(Host host) {
