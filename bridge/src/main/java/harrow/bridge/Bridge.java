@@ -65,7 +65,8 @@ public final class Bridge implements AutoCloseable {
   private final Set<Channel> channels = new HashSet<>();
   private final Broker broker;
   private final NodeGroups groups;
-  private final ChannelFuture bound;
+  private final Settings settings;
+  private volatile Optional<Channel> server = Optional.empty();
   private Optional<SessionFiles> files = Optional.empty();
   private final Optional<Autosave> autosave;
   private Access access;
@@ -73,7 +74,6 @@ public final class Bridge implements AutoCloseable {
   /**
    * What the operator has chosen.
    *
-   * @param state the directory in which sessions outlast the bridge, if they are to
    * @param keep how long publications of QoS 1 are kept for devices that are away, if at all
    * @param welcome whether a connection may go on to its password, by its local and remote address
    */
@@ -81,17 +81,16 @@ public final class Bridge implements AutoCloseable {
       InetSocketAddress listen,
       Access access,
       LocalTopics local,
-      Optional<Path> state,
+      StatePlace state,
       Optional<Duration> keep,
       BiPredicate<SocketAddress, SocketAddress> welcome) {}
 
-  private Bridge(EventLoopGroup loop, Path socket, Settings settings, Consumer<String> log)
-      throws IOException {
+  private Bridge(EventLoopGroup loop, Settings settings, Consumer<String> log) throws IOException {
     this.loop = loop;
+    this.settings = settings;
     access = settings.access();
     groups =
         new NodeGroups(
-            socket,
             loop,
             settings.keep(),
             event -> pass(() -> on(event)),
@@ -102,14 +101,29 @@ public final class Bridge implements AutoCloseable {
 
     broker = new Broker(log, groups, Uptime::nowMs, settings.local(), new Spare(Spare.MOST_BYTES));
     eventRoom.release(MOST_EVENTS_QUEUED);
-    autosave =
-        settings.state().isPresent()
-            ? Optional.of(restore(settings.state().get()))
-            : Optional.empty();
+    autosave = restore(settings.state());
     var _ =
         loop.scheduleWithFixedDelay(
             () -> failOnBug(this::tick), 0, Broker.TICK_MS, TimeUnit.MILLISECONDS);
-    bound =
+    loop.terminationFuture().addListener(_ -> failure.complete("its event loop has ended"));
+  }
+
+  /** Takes up the sessions of the last run. The log must never wait. */
+  public static Bridge open(Settings settings, Consumer<String> log) throws IOException {
+    return new Bridge(new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory()), settings, log);
+  }
+
+  /** Connects to the node at this socket. It may be tried until it has succeeded once. */
+  public void connect(Path socket) throws IOException {
+    groups.connect(socket);
+  }
+
+  /** Starts to accept MQTT clients, unless it has. Local topics need no node for that. */
+  public void listen() throws IOException {
+    if (server.isPresent()) {
+      return;
+    }
+    ChannelFuture bound =
         new ServerBootstrap()
             .group(loop)
             .channel(NioServerSocketChannel.class)
@@ -130,11 +144,18 @@ public final class Bridge implements AutoCloseable {
                 })
             .bind(settings.listen())
             .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      InetSocketAddress listen = settings.listen();
+      throw new IOException(
+          "cannot listen on %s:%d (%s): choose another --listen"
+              .formatted(listen.getHostString(), listen.getPort(), bound.cause().getMessage()),
+          bound.cause());
+    }
+    server = Optional.of(bound.channel());
     bound.channel().closeFuture().addListener(_ -> failure.complete("its port has closed"));
-    loop.terminationFuture().addListener(_ -> failure.complete("its event loop has ended"));
   }
 
-  private Autosave restore(Path state) throws IOException {
+  private Optional<Autosave> restore(StatePlace state) throws IOException {
     try {
       files = Optional.of(new SessionFiles(state));
       Autosave saver =
@@ -143,45 +164,24 @@ public final class Bridge implements AutoCloseable {
       return loop.submit(
               () -> {
                 saver.restore();
-                return saver;
+                return Optional.of(saver);
               })
           .syncUninterruptibly()
           .getNow();
     } catch (IOException e) {
-      close();
-      throw e;
+      if (state.chosen()) {
+        close();
+        throw e;
+      }
+      broker.log(
+          "stored sessions will end with the bridge, unless you give --state: " + e.getMessage());
+      return Optional.empty();
     }
   }
 
   private void tick() {
     broker.tick();
     autosave.ifPresent(Autosave::tick);
-  }
-
-  /**
-   * Connects to the node at this socket, and starts to accept MQTT clients. The log must never
-   * wait.
-   */
-  public static Bridge start(Path socket, Settings settings, Consumer<String> log)
-      throws IOException {
-    EventLoopGroup loop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
-    Bridge bridge;
-    try {
-      bridge = new Bridge(loop, socket, settings, log);
-    } catch (IOException noNode) {
-      end(loop);
-      throw noNode;
-    }
-    Throwable failure = bridge.bound.cause();
-    if (failure != null) {
-      bridge.close();
-      InetSocketAddress listen = settings.listen();
-      throw new IOException(
-          "cannot listen on %s:%d (%s): choose another --listen"
-              .formatted(listen.getHostString(), listen.getPort(), failure.getMessage()),
-          failure);
-    }
-    return bridge;
   }
 
   private static long descriptorLimit() {
@@ -215,7 +215,7 @@ public final class Bridge implements AutoCloseable {
   }
 
   public int port() {
-    return ((InetSocketAddress) bound.channel().localAddress()).getPort();
+    return ((InetSocketAddress) server.orElseThrow().localAddress()).getPort();
   }
 
   /**
@@ -264,7 +264,7 @@ public final class Bridge implements AutoCloseable {
     if (loop.isShuttingDown()) {
       return;
     }
-    var _ = bound.channel().config().setAutoRead(false);
+    server.ifPresent(port -> port.config().setAutoRead(false));
     CompletableFuture<Boolean> drained = new CompletableFuture<>();
     var _ =
         loop.scheduleWithFixedDelay(

@@ -5,11 +5,9 @@ import harrow.client.KeptEvent;
 import harrow.client.StoreEvent;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.PubAck;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -41,7 +39,7 @@ final class Broker {
   private final Guesses guesses = new Guesses();
   private final Map<String, Connection> connections = new HashMap<>();
   private final Map<String, Outbox> outboxes = new HashMap<>();
-  private final Set<String> used = new LinkedHashSet<>();
+  private final Rejoins used;
   private long stoppedMs = Long.MAX_VALUE;
   private long giveUpAtMs = Long.MAX_VALUE;
 
@@ -55,6 +53,7 @@ final class Broker {
     this.wills = new Wills(this, groups);
     this.deliveries = new Deliveries(lanes, sessions, local, standing, clock, this::log);
     this.cursors = new KeptCursors(groups, lanes, sessions);
+    this.used = new Rejoins(groups, lanes, cursors, this::log);
     this.refill = new Refill(groups, sessions, clock);
     this.pulse = new NodePulse(groups, this::onSilence);
   }
@@ -152,8 +151,7 @@ final class Broker {
     switch (event) {
       case Event.Message message -> deliveries.onMessage(message);
       case Event.View view -> {
-        used.add(view.group());
-        cursors.follow(view.group());
+        used.onView(view.group());
         var _ = publishHere(Notices.view(view));
         lanes.of(view.group()).onView(view);
       }
@@ -164,7 +162,7 @@ final class Broker {
       case Event.Connected connected -> {
         log("connected to the node " + connected.node());
         // The library rejoins by itself, but not a group that was lost as slow just before.
-        groups().forEach(this::rejoin);
+        groups().forEach(used::rejoin);
       }
       case Event.Disconnected _ -> log("the node has stopped; waiting for it to return");
       case Event.Problem(String reason) -> log(reason);
@@ -227,9 +225,7 @@ final class Broker {
   private void onLeft(Event.Left left) {
     String group = left.group();
     log("out of " + group + ": " + left.reason());
-    if (!Groups.PASSING.contains(left.reason())) {
-      used.remove(group);
-    }
+    used.onLeft(group, left.reason());
     deliveries.onLeft(group);
     var _ = publishHere(Notices.noView(group));
     for (String clientId : wills.onLeft(group)) {
@@ -240,25 +236,13 @@ final class Broker {
     List.copyOf(connections.values()).forEach(connection -> connection.lost(group));
     // The library rejoins only after the node's restart.
     if (left.reason().equals(Event.Left.SLOW)) {
-      rejoin(group);
+      used.rejoin(group);
     }
   }
 
-  /** Joins a group that an earlier run was in. */
+  /** Joins a group that an earlier run was in, unless the device has left it since. */
   void resume(String group) {
-    if (used.add(group)) {
-      rejoin(group);
-    }
-  }
-
-  private void rejoin(String group) {
-    var _ =
-        join(group)
-            .thenAccept(joined -> {
-              if (!joined.succeeded()) {
-                log("not back in " + group + ": " + joined.reason());
-              }
-            });
+    used.inherit(group);
   }
 
   /** Must be called every {@link #TICK_MS}. */
@@ -287,12 +271,12 @@ final class Broker {
 
   /** The groups that the bridge is in, or will be in again when it can. */
   List<String> groups() {
-    return List.copyOf(used);
+    return used.all();
   }
 
   /** Those of them that it is out of at present. */
   List<String> unheard() {
-    return used.stream().filter(group -> lanes.of(group).view().isEmpty()).toList();
+    return groups().stream().filter(group -> lanes.of(group).view().isEmpty()).toList();
   }
 
   LocalTopics local() {

@@ -15,10 +15,12 @@ import java.util.function.Consumer;
 
 /** The bridge's way into Harrow. Its futures complete on the event loop, and never fail. */
 interface Groups {
+  String NOT_RUNNING = "the node is not running";
+
   /** The reasons for a refusal that say nothing against the request: a later one may succeed. */
   Set<String> PASSING =
       Set.of(
-          "the node is not running",
+          NOT_RUNNING,
           "the node is stopping",
           Event.Left.DISCONNECTED,
           Event.Left.SHUTDOWN,
@@ -29,6 +31,9 @@ interface Groups {
    * view and is empty, or else says why the node refused.
    */
   CompletableFuture<Optional<String>> join(String group);
+
+  /** The result is empty if the device belongs to the group, or else says why that is not so. */
+  CompletableFuture<Optional<String>> checkBelongs(String group);
 
   CompletableFuture<Outcome> send(Send send);
 

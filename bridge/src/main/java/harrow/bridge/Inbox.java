@@ -40,15 +40,22 @@ final class Inbox {
 
   private static final int LAST_PACKET_ID = 65_535;
 
-  private record Entry(Dated dated, int qos, boolean retain, int bytes) {}
+  private record Entry(Dated dated, int qos, boolean retain, int bytes, Optional<String> keptId) {}
 
   /**
    * A publication that the client must get at least once, and may not have had.
    *
    * @param packetId 0 unless it has been sent
    * @param released whether it has had its PUBREC. Many clients deliver it only at the PUBREL.
+   * @param keptId its id on the node's disk, if it is a kept message
    */
-  record Owed(Dated dated, int qos, boolean retain, int packetId, boolean released) {}
+  record Owed(
+      Dated dated,
+      int qos,
+      boolean retain,
+      int packetId,
+      boolean released,
+      Optional<String> keptId) {}
 
   /** A connection, with the limits of its CONNECT. */
   private record Outlet(Channel channel, long window, long mostPacketBytes) {}
@@ -155,7 +162,13 @@ final class Inbox {
         (id, entry) -> {
           if (entry.qos() > 0 && (entry.bytes() > REFERENCE_BYTES || id != 0)) {
             owed.add(
-                new Owed(entry.dated(), entry.qos(), entry.retain(), id, released.contains(id)));
+                new Owed(
+                    entry.dated(),
+                    entry.qos(),
+                    entry.retain(),
+                    id,
+                    released.contains(id),
+                    entry.keptId()));
           }
         };
     unacknowledged.forEach(add);
@@ -166,7 +179,7 @@ final class Inbox {
   /** Takes what an earlier run owed, before any connection. */
   void restore(Owed owed) {
     int entryBytes = ENTRY_BYTES + owed.dated().publication().packetBytes(owed.qos());
-    Entry entry = new Entry(owed.dated(), owed.qos(), owed.retain(), entryBytes);
+    Entry entry = new Entry(owed.dated(), owed.qos(), owed.retain(), entryBytes, owed.keptId());
     bytes += entryBytes;
     if (owed.packetId() == 0) {
       waiting.add(entry);
@@ -185,18 +198,20 @@ final class Inbox {
   }
 
   /** Returns false, and leaves it out, if the client is too far behind. */
-  boolean add(Publication publication, int qos, boolean retain) {
-    return add(publication, qos, retain, ENTRY_BYTES + publication.packetBytes(qos));
+  boolean add(Publication publication, int qos, boolean retain, Optional<String> keptId) {
+    return add(publication, qos, retain, ENTRY_BYTES + publication.packetBytes(qos), keptId);
   }
 
-  private boolean add(Publication publication, int qos, boolean retain, int entryBytes) {
+  private boolean add(
+      Publication publication, int qos, boolean retain, int entryBytes, Optional<String> keptId) {
     if (outlet == null && qos == 0) {
       return true;
     }
     if (bytes + entryBytes > MOST_BYTES) {
       return false;
     }
-    waiting.add(new Entry(new Dated(publication, clock.getAsLong()), qos, retain, entryBytes));
+    waiting.add(
+        new Entry(new Dated(publication, clock.getAsLong()), qos, retain, entryBytes, keptId));
     bytes += entryBytes;
     revision += qos > 0 ? 1 : 0;
     drain();
@@ -205,7 +220,7 @@ final class Inbox {
 
   /** As {@link #add}, for a retained message that a subscription begins with. */
   boolean addRetained(Publication publication, int qos) {
-    return add(publication, qos, true, REFERENCE_BYTES);
+    return add(publication, qos, true, REFERENCE_BYTES, Optional.empty());
   }
 
   /** A PUBACK, a PUBCOMP, or a PUBREC that refuses. */
@@ -261,7 +276,12 @@ final class Inbox {
     }
     Publication marked = gaps.mark(left.get(), entry.qos(), each -> fits(to, each, entry));
     Entry sent =
-        new Entry(new Dated(marked, clock.getAsLong()), entry.qos(), entry.retain(), entry.bytes());
+        new Entry(
+            new Dated(marked, clock.getAsLong()),
+            entry.qos(),
+            entry.retain(),
+            entry.bytes(),
+            entry.keptId());
     write(to, marked, sent, entry.qos() == 0 ? 0 : takePacketId(sent), false);
   }
 

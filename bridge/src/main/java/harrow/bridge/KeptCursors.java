@@ -50,7 +50,6 @@ final class KeptCursors {
     started = true;
     cursors.putAll(saved);
     resumed.addAll(saved.keySet());
-    saved.keySet().forEach(this::follow);
   }
 
   void follow(String group) {

@@ -21,11 +21,15 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The groups of a real node, whose answers are passed to the event loop in the node's order. */
 final class NodeGroups implements Groups {
-  private final Client client;
+  /** Empty until the node has first been reached. From then on the library reconnects. */
+  private volatile Optional<Client> connected = Optional.empty();
+
+  private final Consumer<Event> listener;
   private final Executor loop;
   private final Optional<Duration> keep;
   private final Consumer<KeptEvent> keptListener;
@@ -36,50 +40,67 @@ final class NodeGroups implements Groups {
 
   /** The consumers are called on the library's thread. */
   NodeGroups(
-      Path socket,
       Executor loop,
       Optional<Duration> keep,
       Consumer<Event> listener,
       Consumer<StoreEvent> watcher,
       Consumer<KeptEvent> keptListener,
-      Consumer<KeptEvent> follower)
-      throws IOException {
+      Consumer<KeptEvent> follower) {
     this.keep = keep;
     this.keptListener = keptListener;
     this.follower = follower;
     this.loop = loop;
-    this.client =
-        Client.connect(
-            socket, listener.andThen(event -> watchOnFirstView(event, watcher)), Uptime::nowMs);
+    this.listener = listener.andThen(event -> watchOnFirstView(event, watcher));
+  }
+
+  void connect(Path socket) throws IOException {
+    // The first event has the bridge join its groups, which needs the client.
+    CompletableFuture<Boolean> ready = new CompletableFuture<>();
+    Consumer<Event> whenReady = _ -> ready.join();
+    connected = Optional.of(Client.connect(socket, whenReady.andThen(listener), Uptime::nowMs));
+    ready.complete(true);
+  }
+
+  /** For what is only asked in a view. */
+  private Client client() {
+    return connected.orElseThrow();
   }
 
   /** Any later, a value could pass for a plain message. The library renews it at each rejoining. */
   private void watchOnFirstView(Event event, Consumer<StoreEvent> watcher) {
     if (event instanceof Event.View view && watched.add(view.group())) {
-      client.store().watch(view.group(), watcher);
+      client().store().watch(view.group(), watcher);
     }
   }
 
   void close() {
-    client.close();
+    connected.ifPresent(Client::close);
   }
 
   @Override
   public CompletableFuture<Optional<String>> join(String group) {
+    return answer(client -> join(client, group));
+  }
+
+  private CompletableFuture<?> join(Client client, String group) {
     client.keeping().listen(group, "harrow mqtt", keptListener);
-    return answer(
-        client
-            .join(group)
-            .whenComplete((_, failure) -> {
-              if (refusal(failure).filter(reason -> !PASSING.contains(reason)).isPresent()) {
-                client.keeping().stopListening(group);
-              }
-            }));
+    return client
+        .join(group)
+        .whenComplete((_, failure) -> {
+          if (refusal(failure).filter(reason -> !PASSING.contains(reason)).isPresent()) {
+            client.keeping().stopListening(group);
+          }
+        });
+  }
+
+  @Override
+  public CompletableFuture<Optional<String>> checkBelongs(String group) {
+    return answer(client -> client.checkBelongs(group));
   }
 
   @Override
   public CompletableFuture<Outcome> send(Send send) {
-    return client.trySend(send).thenApplyAsync(outcome -> outcome, loop);
+    return client().trySend(send).thenApplyAsync(outcome -> outcome, loop);
   }
 
   @Override
@@ -90,7 +111,7 @@ final class NodeGroups implements Groups {
   @Override
   public CompletableFuture<Optional<String>> log(String group, Consumer<KeptMessage> each) {
     // The library waits for each, so that a long log needs no queue.
-    return answer(
+    return answer(client ->
         client
             .keeping()
             .log(
@@ -100,7 +121,7 @@ final class NodeGroups implements Groups {
 
   @Override
   public CompletableFuture<Outcome> keep(Send send, Duration time, Consumer<String> saved) {
-    return client
+    return client()
         .keeping()
         .trySend(send.view().map(send::liveOnlyInView).orElse(send), time)
         .thenCompose(answer -> {
@@ -119,17 +140,17 @@ final class NodeGroups implements Groups {
 
   @Override
   public CompletableFuture<?> ping() {
-    return answer(client.status());
+    return answer(client -> client.status());
   }
 
   @Override
   public void follow(String group, String after) {
-    var _ = client.keeping().follow(group, after, follower);
+    var _ = client().keeping().follow(group, after, follower);
   }
 
   @Override
   public CompletableFuture<Outcome> put(Put put, Consumer<Stamp> stored) {
-    return client
+    return client()
         .store()
         .put(put)
         .thenCompose(answer -> {
@@ -144,16 +165,19 @@ final class NodeGroups implements Groups {
 
   @Override
   public CompletableFuture<Optional<String>> claim(String group, String name, Will will) {
-    return answer(client.store().claim(group, name, will));
+    return answer(client -> client.store().claim(group, name, will));
   }
 
   @Override
   public CompletableFuture<Optional<String>> release(String group, String name, boolean fire) {
-    return answer(client.store().release(group, name, fire));
+    return answer(client -> client.store().release(group, name, fire));
   }
 
-  private CompletableFuture<Optional<String>> answer(CompletableFuture<?> request) {
-    return request.handleAsync((_, failure) -> refusal(failure), loop);
+  private CompletableFuture<Optional<String>> answer(
+      Function<Client, CompletableFuture<?>> request) {
+    return connected.isEmpty()
+        ? CompletableFuture.supplyAsync(() -> Optional.of(NOT_RUNNING), loop)
+        : request.apply(client()).handleAsync((_, failure) -> refusal(failure), loop);
   }
 
   private static Optional<String> refusal(@Nullable Throwable failure) {

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * What outlasts the bridge of one session, and its form as JSON.
@@ -32,7 +33,7 @@ record SavedSession(
     List<Inbox.Owed> owed,
     String origin,
     Map<String, List<String>> postponed) {
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
   private static final Envelope.Id NO_ID = new Envelope.Id("saved", 0);
 
   static final ObjectMapper JSON =
@@ -59,9 +60,11 @@ record SavedSession(
   private record Filter(
       String filter, int qos, boolean noLocal, boolean retainAsPublished, int retainHandling) {}
 
+  /** Its envelope is empty if it has a place among the {@link SharedPayloads}. */
   private record Message(
       String group,
       byte[] envelope,
+      int place,
       long sinceMs,
       int qos,
       boolean retain,
@@ -78,9 +81,27 @@ record SavedSession(
       List<Filter> filters,
       List<Message> messages,
       String origin,
-      Map<String, List<String>> postponed) {}
+      Map<String, List<String>> postponed,
+      String payloads) {}
 
-  byte[] encode(Moment now) throws IOException {
+  /** Returns it without its messages. The kept ones are to be read from the node's disk again. */
+  SavedSession withoutPayloads() {
+    Map<String, List<String>> ids = new LinkedHashMap<>();
+    for (Inbox.Owed each : owed) {
+      String group = each.dated().publication().group();
+      each.keptId().ifPresent(id -> ids.computeIfAbsent(group, _ -> new ArrayList<>()).add(id));
+    }
+    postponed.forEach(
+        (group, later) -> ids.computeIfAbsent(group, _ -> new ArrayList<>()).addAll(later));
+    return new SavedSession(
+        clientId, groups, expiryMs, awayUntilMs, filters, List.of(), origin, ids);
+  }
+
+  static byte[] envelope(Publication publication) {
+    return Envelope.wrap(publication, NO_ID, 0).bytes();
+  }
+
+  byte[] encode(Moment now, SharedPayloads payloads) throws IOException {
     List<Filter> listed = new ArrayList<>();
     filters.forEach((filter, option) ->
         listed.add(
@@ -93,11 +114,12 @@ record SavedSession(
     List<Message> messages = new ArrayList<>();
     for (Inbox.Owed each : owed) {
       Publication publication = each.dated().publication();
-      byte[] envelope = Envelope.wrap(publication, NO_ID, 0).bytes();
+      int place = payloads.placeOf(publication);
       messages.add(
           new Message(
               publication.group(),
-              envelope,
+              place == SharedPayloads.UNSHARED ? envelope(publication) : new byte[0],
+              place,
               each.dated().sinceMs(),
               each.qos(),
               each.retain(),
@@ -115,7 +137,8 @@ record SavedSession(
             listed,
             messages,
             origin,
-            postponed));
+            postponed,
+            payloads.name()));
   }
 
   /**
@@ -123,11 +146,15 @@ record SavedSession(
    *
    * @param shared the publications of the sessions before it, by their groups and envelopes
    */
-  static SavedSession decode(byte[] bytes, Moment now, Map<List<?>, Publication> shared)
+  static SavedSession decode(
+      byte[] bytes, Moment now, SharedPayloads.Source payloads, Map<List<?>, Publication> shared)
       throws IOException {
     JsonNode tree = JSON.readTree(bytes);
     if (tree.path("version").asInt() == 1) {
-      upgrade((ObjectNode) tree);
+      upgradeFrom1((ObjectNode) tree);
+    }
+    if (tree.path("version").asInt() == 2) {
+      upgradeFrom2((ObjectNode) tree);
     }
     if (tree.path("version").asInt() != VERSION) {
       throw new IOException("it is no session of version " + VERSION);
@@ -146,10 +173,14 @@ record SavedSession(
     long shiftMs = now.uptimeMs - form.saved.uptimeMs;
     List<Inbox.Owed> owed = new ArrayList<>();
     for (Message each : form.messages) {
+      byte[] envelope =
+          each.place == SharedPayloads.UNSHARED
+              ? each.envelope
+              : payloads.read(form.payloads).get(each.place);
       Publication publication =
           shared.computeIfAbsent(
-              List.of(each.group, ByteBuffer.wrap(each.envelope)),
-              _ -> Envelope.unwrap(each.group, Payload.of(each.envelope)).publication());
+              List.of(each.group, ByteBuffer.wrap(envelope)),
+              _ -> Envelope.unwrap(each.group, Payload.of(envelope)).publication());
       long sinceMs = each.sinceMs + shiftMs - now.mostSince(form.saved);
       owed.add(
           new Inbox.Owed(
@@ -157,7 +188,8 @@ record SavedSession(
               Math.clamp(each.qos, 1, 2),
               each.retain,
               each.packetId,
-              each.released));
+              each.released,
+              Optional.empty()));
     }
     long untilMs =
         form.awayUntilMs == 0
@@ -174,8 +206,14 @@ record SavedSession(
         form.postponed);
   }
 
-  private static void upgrade(ObjectNode old) {
-    old.put("version", VERSION).put("origin", Envelope.newRun());
+  private static void upgradeFrom2(ObjectNode old) {
+    old.put("version", 3).put("payloads", "");
+    old.findParents("envelope")
+        .forEach(message -> ((ObjectNode) message).put("place", SharedPayloads.UNSHARED));
+  }
+
+  private static void upgradeFrom1(ObjectNode old) {
+    old.put("version", 2).put("origin", Envelope.newRun());
     old.putObject("postponed");
     for (JsonNode message : old.path("messages")) {
       if (message instanceof ObjectNode fields) {

@@ -107,7 +107,7 @@ final class Session {
   }
 
   void offer(Publication publication) {
-    offer(publication, () -> false);
+    offer(publication, Optional.empty(), () -> false);
   }
 
   void offerKept(Dated message, String id) {
@@ -115,6 +115,7 @@ final class Session {
     String group = publication.group();
     offer(
         publication,
+        Optional.of(id),
         () ->
             (postponed.groups().contains(group) || !inbox.hasRoomFor(publication))
                 && postponed.add(group, id, Optional.of(message).filter(_ -> !inbox.isBehind())));
@@ -130,7 +131,7 @@ final class Session {
     }
     postponed.remove(publication.group(), id);
     changes++;
-    offer(publication);
+    offer(publication, Optional.of(id), () -> false);
     return true;
   }
 
@@ -157,7 +158,7 @@ final class Session {
   }
 
   /** Sends one copy, at the highest QoS of the subscriptions that want it (MQTT-3.3.4-2). */
-  private void offer(Publication publication, BooleanSupplier postpone) {
+  private void offer(Publication publication, Optional<String> keptId, BooleanSupplier postpone) {
     boolean own = publication.origin().equals(origin);
     int qos = -1;
     boolean retain = false;
@@ -170,7 +171,8 @@ final class Session {
     if (qos >= 0 && postpone.getAsBoolean()) {
       changes++;
     } else if (qos >= 0) {
-      onOffered(publication, inbox.add(publication, Math.min(qos, publication.qos()), retain));
+      onOffered(
+          publication, inbox.add(publication, Math.min(qos, publication.qos()), retain, keptId));
     }
   }
 

@@ -22,11 +22,12 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * A directory with one file for each stored session, one for the cursors of kept messages, and one
- * for the retained topics. One bridge holds it at a time.
+ * A directory with one file for each stored session, one for the cursors of kept messages, one for
+ * the retained topics, and the {@link SharedPayloads}. One bridge holds it at a time.
  */
 final class SessionFiles implements AutoCloseable {
   private static final String CURSORS = "cursors";
@@ -35,8 +36,14 @@ final class SessionFiles implements AutoCloseable {
 
   private final Path directory;
   private final FileChannel lock;
+  private final boolean withPayloads;
 
-  SessionFiles(Path state) throws IOException {
+  /** For each session's file, the shared payloads that it may need. */
+  private final Map<Path, String> needs = new HashMap<>();
+
+  SessionFiles(StatePlace place) throws IOException {
+    Path state = place.directory();
+    withPayloads = place.chosen();
     directory = state.resolve("mqtt-sessions");
     try {
       Files.createDirectories(directory);
@@ -55,11 +62,17 @@ final class SessionFiles implements AutoCloseable {
   List<SavedSession> read(Moment now, Consumer<String> log) throws IOException {
     List<SavedSession> sessions = new ArrayList<>();
     Map<List<?>, Publication> shared = new HashMap<>();
+    Map<String, List<byte[]>> payloads = new HashMap<>();
     try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "*.json")) {
       for (Path file : files) {
         try {
-          sessions.add(SavedSession.decode(Files.readAllBytes(file), now, shared));
-        } catch (IOException | IllegalArgumentException e) {
+          sessions.add(
+              SavedSession.decode(
+                  Files.readAllBytes(file),
+                  now,
+                  name -> readPayloads(name, file, payloads),
+                  shared));
+        } catch (IOException | IllegalArgumentException | IndexOutOfBoundsException e) {
           Path aside = Files.move(file, Path.of(file + ".unreadable"), ATOMIC_MOVE);
           log.accept("a session cannot be read, and is now " + aside + ": " + e.getMessage());
         }
@@ -68,15 +81,55 @@ final class SessionFiles implements AutoCloseable {
     return sessions;
   }
 
+  private List<byte[]> readPayloads(String name, Path session, Map<String, List<byte[]>> read)
+      throws IOException {
+    needs.put(session, name);
+    List<byte[]> envelopes = read.get(name);
+    if (envelopes == null) {
+      envelopes = SharedPayloads.decode(Files.readAllBytes(directory.resolve(name)));
+      read.put(name, envelopes);
+    }
+    return envelopes;
+  }
+
   /** Each file is whole after a crash, and all are synced when this returns. */
   void write(List<SavedSession> changed, Collection<String> ended, Moment now) throws IOException {
     for (String clientId : ended) {
       Files.deleteIfExists(fileOf(clientId));
+      needs.remove(fileOf(clientId));
     }
-    for (SavedSession session : changed) {
-      replace(fileOf(session.clientId()), session.encode(now));
+    try {
+      write(
+          withPayloads ? changed : changed.stream().map(SavedSession::withoutPayloads).toList(),
+          now);
+    } finally {
+      sync(directory);
+      deleteNeedlessPayloads();
     }
-    sync(directory);
+  }
+
+  private void write(List<SavedSession> sessions, Moment now) throws IOException {
+    SharedPayloads payloads = new SharedPayloads(sessions);
+    if (!payloads.isEmpty()) {
+      replace(directory.resolve(payloads.name()), payloads.encode());
+      sync(directory);
+    }
+    for (SavedSession session : sessions) {
+      replace(fileOf(session.clientId()), session.encode(now, payloads));
+      needs.put(fileOf(session.clientId()), payloads.name());
+    }
+  }
+
+  private void deleteNeedlessPayloads() throws IOException {
+    Set<String> needed = Set.copyOf(needs.values());
+    try (DirectoryStream<Path> files =
+        Files.newDirectoryStream(directory, "*" + SharedPayloads.SUFFIX)) {
+      for (Path file : files) {
+        if (!needed.contains(file.getFileName().toString())) {
+          Files.delete(file);
+        }
+      }
+    }
   }
 
   Map<String, String> readCursors(Consumer<String> log) {

@@ -10,7 +10,6 @@ import harrow.client.KeptEvent;
 import harrow.client.KeptMessage;
 import harrow.client.Payload;
 import harrow.client.StoreEvent;
-import harrow.testing.OpenBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,6 +31,8 @@ class AutosaveTest {
 
   @TempDir private Path state;
   @AutoClose private SessionFiles files;
+  private boolean chosen = true;
+  private List<String> resigned = List.of();
   private Rig rig;
   private Autosave autosave;
 
@@ -150,11 +151,12 @@ class AutosaveTest {
     assertThat(rig.joined).isEmpty();
   }
 
-  @Test
-  void aSessionOfTheFirstVersionOpens() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"1", "2"})
+  void aSessionOfAnEarlierVersionOpens(int version) throws IOException {
     rig.say(STORED);
     stop();
-    try (var old = getClass().getResourceAsStream("/session-of-version-1.json")) {
+    try (var old = getClass().getResourceAsStream("/session-of-version-" + version + ".json")) {
       Files.write(filesEndingIn(".json").getFirst(), old.readAllBytes());
     }
 
@@ -180,7 +182,6 @@ class AutosaveTest {
   }
 
   @Test
-  @OpenBug(id = "B616", failsWith = "the bytes saved")
   void aPayloadThatManySessionsHoldIsSavedOnce() throws IOException {
     for (int i = 0; i < 20; i++) {
       String connect = Rig.packet("10", "00044d515454 04 00 0000" + Rig.string("c" + i));
@@ -191,6 +192,48 @@ class AutosaveTest {
     assertThat(filesEndingIn("").stream().mapToLong(file -> file.toFile().length()).sum())
         .as("the bytes saved")
         .isLessThan(4 * 50_000);
+
+    for (int i = 0; i < 20; i++) {
+      start();
+      String connect = Rig.packet("10", "00044d515454 04 00 0000" + Rig.string("c" + i));
+      assertThat(rig.say(connect)).endsWith(Rig.hex("x".repeat(50_000)));
+      rig.say("40020001 e000");
+      stop();
+    }
+    assertThat(filesEndingIn(".payloads")).isEmpty();
+  }
+
+  /** The node is told that the first bridge has had the message, so it gives the second nothing. */
+  @Test
+  void withoutStateAKeptMessageOutlastsTwoRestartsAndNoPayloadIsWritten() throws IOException {
+    chosen = false;
+    start();
+    rig.say(STORED + "8206 0001 000167 01" + "e000");
+    rig.deliver("plain");
+    live("order", true);
+
+    for (int restart = 0; restart < 2; restart++) {
+      stop();
+      assertThat(filesEndingIn(".json").getFirst()).content().contains("\"messages\":[]");
+      start();
+      rig.disk.add(kept("order", true));
+      rig.pass(1000);
+    }
+
+    assertThat(rig.say(STORED)).isEqualTo(ACCEPTED + "320a0001670001" + Rig.hex("order"));
+  }
+
+  @Test
+  void aSessionUndoesNoLeaveThatWasMadeWhileTheBridgeWasDown() throws IOException {
+    rig.say(STORED + "8206 0001 000167 01" + "e000");
+    rig.broker.cursors().on(new KeptEvent.UpToDate("g", "0"));
+    stop();
+
+    resigned = List.of("g");
+    start();
+
+    assertThat(rig.joined).isEmpty();
+    assertThat(rig.followed).isEmpty();
   }
 
   @Test
@@ -324,9 +367,10 @@ class AutosaveTest {
     if (files != null) {
       files.close();
     }
-    files = new SessionFiles(state);
+    files = new SessionFiles(new StatePlace(state, chosen));
     rig = new Rig();
     rig.nowMs = uptimeMs;
+    rig.resigned.addAll(resigned);
     autosave = new Autosave(rig.broker, files, Runnable::run, () -> wallMs);
     autosave.restore();
   }

@@ -2,11 +2,9 @@ package harrow.bridge;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import harrow.testing.OpenBug;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -107,30 +105,24 @@ class BridgeTest {
   private static FutureTask<Bridge> start(ServerSocketChannel server, Path path)
       throws IOException {
     server.bind(UnixDomainSocketAddress.of(path));
-    return start(path);
-  }
-
-  private static FutureTask<Bridge> start(Path path) {
     var listen = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     var settings =
         new Bridge.Settings(
             listen,
             Access.OPEN,
             new LocalTopics(List.of()),
-            Optional.empty(),
+            new StatePlace(path.resolveSibling("state"), false),
             Optional.empty(),
             (_, _) -> true);
-    var starting = new FutureTask<>(() -> Bridge.start(path, settings, _ -> {}));
+    var starting =
+        new FutureTask<>(() -> {
+          Bridge bridge = Bridge.open(settings, _ -> {});
+          bridge.connect(path);
+          bridge.listen();
+          return bridge;
+        });
     Thread.ofPlatform().start(starting);
     return starting;
-  }
-
-  @Test
-  @OpenBug(id = "B614", failsWith = "a start without the node")
-  void localTopicsNeedNoNodeAtTheStart(@TempDir Path directory) {
-    assertThatCode(() -> start(directory.resolve("none")).get().close())
-        .as("a start without the node")
-        .doesNotThrowAnyException();
   }
 
   private static SocketChannel greet(ServerSocketChannel server) throws IOException {

@@ -7,7 +7,6 @@ import harrow.client.KeptMessage;
 import harrow.client.Outcome;
 import harrow.client.Payload;
 import harrow.client.StoreEvent;
-import harrow.testing.OpenBug;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.IntConsumer;
@@ -69,21 +68,6 @@ class KeptTest extends Rig {
     Payload text = new Payload.Text("%-50000s".formatted("<" + number + ">"));
     disk.add(kept("b." + number, text, true, Duration.ofHours(1)));
     broker.on(new KeptEvent.Live(message(OTHER, text), disk.getLast()));
-  }
-
-  /** The node is told that the first bridge has had the message, so it gives the second nothing. */
-  @Test
-  @OpenBug(id = "B613", failsWith = "the kept message")
-  void aStoredSessionGetsItAfterARestartOfABridgeWithoutState() {
-    say(STORED + "8206 0001 000167 01" + "e000");
-    disk.add(kept("b.1", new Payload.Text("order"), true, Duration.ofHours(1)));
-    broker.on(new KeptEvent.Arrived(disk.getFirst(), ""));
-
-    Rig next = new Rig();
-    next.disk.addAll(disk);
-    String heard = next.say(STORED + "8206 0001 000167 01");
-    next.pass(1000);
-    assertThat(heard + next.heard()).as("the kept message").contains(hex("order"));
   }
 
   private static KeptEvent late(Sent own) {

@@ -32,6 +32,7 @@ import java.util.stream.IntStream;
 
 /** A broker between MQTT's bytes and a node that the test plays. It grants {@code g} (hex 67). */
 class Rig implements Groups {
+  final List<String> resigned = new ArrayList<>();
   static final String CONNECT_3 = "100d 00044d515454 04 02 0000 000161";
   static final String CONNECT_5 = "100e 00044d515454 05 02 0000 00 000161";
   static final String ANONYMOUS = "100c 00044d515454 04 02 0000 0000";
@@ -267,6 +268,12 @@ class Rig implements Groups {
         Optional.empty(),
         Optional.empty(),
         payload);
+  }
+
+  @Override
+  public CompletableFuture<Optional<String>> checkBelongs(String group) {
+    return CompletableFuture.completedFuture(
+        resigned.contains(group) ? Optional.of("it does not belong") : Optional.empty());
   }
 
   @Override

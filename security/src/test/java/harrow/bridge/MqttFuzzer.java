@@ -121,6 +121,11 @@ public final class MqttFuzzer implements Groups {
   }
 
   @Override
+  public CompletableFuture<Optional<String>> checkBelongs(String group) {
+    return CompletableFuture.completedFuture(Optional.empty());
+  }
+
+  @Override
   public CompletableFuture<?> ping() {
     return CompletableFuture.completedFuture(true);
   }

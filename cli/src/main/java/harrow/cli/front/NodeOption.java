@@ -4,6 +4,7 @@ import harrow.client.Client;
 import harrow.client.Event;
 import harrow.client.NodeSocket;
 import harrow.client.Subscription;
+import harrow.node.settings.DefaultPaths;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +24,15 @@ public final class NodeOption {
 
   public Path socket() throws IOException {
     return socket == null ? NodeSocket.find() : socket;
+  }
+
+  /** As {@link #socket}, but while no node runs, where one of this user's would listen. */
+  public Path expectedSocket() throws IOException {
+    try {
+      return socket();
+    } catch (IOException noNode) {
+      return DefaultPaths.socket();
+    }
   }
 
   public Client connect(Consumer<Event> listener) throws IOException, InterruptedException {

@@ -1,9 +1,12 @@
 package harrow.cli.talk;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import harrow.bridge.Access;
 import harrow.bridge.Bridge;
 import harrow.bridge.LocalTopics;
 import harrow.bridge.Passwords;
+import harrow.bridge.StatePlace;
 import harrow.cli.front.Lifetime;
 import harrow.cli.front.LocalUsers;
 import harrow.cli.front.NodeOption;
@@ -11,6 +14,7 @@ import harrow.cli.front.Serving;
 import harrow.cli.front.TlsOptions;
 import harrow.crypto.SavedText;
 import harrow.node.Spool;
+import harrow.node.settings.DefaultPaths;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -18,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -75,12 +80,13 @@ public final class MqttCommand implements Callable<Integer> {
   private List<String> local = new ArrayList<>();
 
   // Off by default: it puts queued messages on a disk unencrypted, as nothing else in Harrow does.
-  // With it a client that is away keeps its session across a restart of the bridge. Turn it on
+  // With it a stored session keeps its plain messages too across a restart of the bridge. Turn it
+  // on
   // where that disk is encrypted or guarded. See journal/last-wrong-answers.md.
   @Option(
       names = "--state",
       paramLabel = "DIR",
-      description = "Keep stored sessions here across restarts, unencrypted.")
+      description = "Keep stored sessions here with all their messages, unencrypted.")
   private @Nullable Path state;
 
   // Off by default: each publication is then written to every member's disk, and may arrive long
@@ -108,9 +114,13 @@ public final class MqttCommand implements Callable<Integer> {
         _ -> {
           var _ = started.thenAccept(bridge -> reload(bridge, address, log));
         });
-    try (Bridge bridge = Serving.awaitNode(() -> start(address, access, topics, log), log)) {
+    try (Bridge bridge = open(address, access, topics, log)) {
       Runtime.getRuntime().addShutdownHook(new Thread(() -> finish(bridge, log), "termination"));
       started.complete(bridge);
+      if (!local.isEmpty()) {
+        bridge.listen();
+      }
+      Serving.awaitNode(() -> connect(bridge), log).listen();
       bridge.join(groups);
       log.println("MQTT is served on " + address.getHostString() + ":" + bridge.port());
       if (!address.getAddress().isLoopbackAddress()) {
@@ -123,9 +133,14 @@ public final class MqttCommand implements Callable<Integer> {
     }
   }
 
-  private Bridge start(InetSocketAddress address, Access access, LocalTopics topics, Spool log)
-      throws IOException {
-    Path socket = node.socket();
+  private Bridge connect(Bridge bridge) throws IOException {
+    bridge.connect(node.socket());
+    return bridge;
+  }
+
+  private Bridge open(InetSocketAddress address, Access access, LocalTopics topics, Spool log)
+      throws IOException, InterruptedException {
+    Path socket = local.isEmpty() ? Serving.awaitNode(node::socket, log) : node.expectedSocket();
     LocalUsers users = new LocalUsers(socket);
     boolean anyUser = anonymous || passwordFile != null;
     var settings =
@@ -133,10 +148,21 @@ public final class MqttCommand implements Callable<Integer> {
             address,
             access,
             topics,
-            Optional.ofNullable(state),
+            state == null
+                ? new StatePlace(usualState(socket, address), false)
+                : new StatePlace(state, true),
             Optional.ofNullable(keep),
             (server, client) -> anyUser || users.admit(server, client));
-    return Bridge.start(socket, settings, log::println);
+    return Bridge.open(settings, log::println);
+  }
+
+  /** Each port of each node has its own sessions. Systemd names a service's place. */
+  private static Path usualState(Path socket, InetSocketAddress address) {
+    String service = System.getenv("STATE_DIRECTORY");
+    Path home =
+        service == null ? DefaultPaths.stateHome().resolve("harrow-mqtt") : Path.of(service);
+    byte[] node = socket.toAbsolutePath().normalize().toString().getBytes(UTF_8);
+    return home.resolve(address.getPort() + "-" + UUID.nameUUIDFromBytes(node));
   }
 
   private void warnOfExposure(Spool log) {

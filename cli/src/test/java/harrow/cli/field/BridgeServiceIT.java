@@ -46,4 +46,26 @@ class BridgeServiceIT {
       assertThat(bridge.err()).doesNotContain("dropped gauge");
     }
   }
+
+  @Test
+  void localTopicsNeedNoNodeAndAKeptMessageOutlastsTheBridgeWithoutState(@TempDir Path dir) {
+    try (Field field = new Field(dir)) {
+      Laptop ana = field.ana;
+      ana.run("harrow ca init ca && harrow ca issue ca --groups ops --out keys ana");
+      String command = "exec harrow mqtt --local 'tele/#' --keep 1h";
+      Job bridge = ana.start(command).shows("waiting, since no node is running");
+      ana.run("mosquitto_pub -q 1 -r -t tele/x -m early");
+      ana.start("mosquitto_sub -t tele/x -C 1").shows("early");
+
+      ana.startNode();
+      bridge.shows("is served");
+      String subscribe = "mosquitto_sub -c -i pump -q 1 -t ops/x ";
+      ana.run(subscribe + "-E && mosquitto_pub -q 1 -t ops/x -m evacuate");
+      ana.run("kill " + bridge.process().pid());
+      var _ = bridge.exit();
+
+      ana.start(command).shows("is served");
+      ana.start(subscribe).shows("evacuate");
+    }
+  }
 }

@@ -19,7 +19,8 @@ public final class DefaultPaths {
 
   private DefaultPaths() {}
 
-  static Path socket() throws IOException {
+  /** Where a node of this user listens. */
+  public static Path socket() throws IOException {
     Optional<Path> chosen =
         variable("HARROW_SOCKET")
             .or(() -> socketIn(Path.of("/run/harrow")))

@@ -1,0 +1,57 @@
+package harrow.bridge;
+
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+
+/** The messages that several sessions of one save hold. They are written once, in a file apart. */
+final class SharedPayloads {
+  static final String SUFFIX = ".payloads";
+  static final int UNSHARED = -1;
+
+  /** Finds the envelopes in a file of that name. */
+  interface Source {
+    List<byte[]> read(String name) throws IOException;
+  }
+
+  private final String name = UUID.randomUUID() + SUFFIX;
+  private final Map<Publication, Integer> places = new LinkedHashMap<>();
+
+  SharedPayloads(List<SavedSession> sessions) {
+    Set<Publication> seen = new HashSet<>();
+    sessions.stream()
+        .flatMap(session -> session.owed().stream())
+        .map(owed -> owed.dated().publication())
+        .filter(publication -> !seen.add(publication))
+        .forEach(publication -> places.putIfAbsent(publication, places.size()));
+  }
+
+  String name() {
+    return name;
+  }
+
+  boolean isEmpty() {
+    return places.isEmpty();
+  }
+
+  int placeOf(Publication publication) {
+    return places.getOrDefault(publication, UNSHARED);
+  }
+
+  byte[] encode() throws IOException {
+    return SavedSession.JSON.writeValueAsBytes(
+        places.keySet().stream().map(SavedSession::envelope).toList());
+  }
+
+  static List<byte[]> decode(byte[] bytes) throws IOException {
+    List<byte[]> envelopes = SavedSession.JSON.readerForListOf(byte[].class).readValue(bytes);
+    if (envelopes == null || envelopes.contains(null)) {
+      throw new IOException("its shared payloads are damaged");
+    }
+    return envelopes;
+  }
+}
