@@ -1,12 +1,11 @@
-# B613: without `--state`, a restart of the bridge loses kept messages (open)
+# B613: without `--state`, a restart of the bridge lost kept messages
 
 **Found by** a model that read the documents against the promises.
 
-**How it shows.** A kept message waits in a stored session, and the bridge restarts. The session is gone, and the node has been told that the bridge had the message. The client gets Session Present 0.
+**How it showed.** A kept message waited in a stored session, and the bridge restarted. The session was gone, and the node had been told that the bridge had the message.
 
-**Cause.** Sessions are saved only with `--state`, because their files hold payloads unencrypted.
+**Cause.** Sessions were saved only with `--state`, because their files hold payloads unencrypted.
 
-**Not yet tried.** Always save subscriptions, cursors and the ids of kept messages, as `Postponed` does, and no payload. That needs a default directory for each node and port, and must not join a group before its client returns.
-To acknowledge only after the PUBACK is not enough: the next bridge would be told before anybody had subscribed.
+**Fix.** Sessions are always saved. Without `--state` a file holds subscriptions and the ids of kept messages, which are read from the node's disk again. It costs a second reading of each kept message, by the cursor. To acknowledge only after the PUBACK would not do: the next bridge would be told before anybody had subscribed.
 
-**Test.** `KeptTest.aStoredSessionGetsItAfterARestartOfABridgeWithoutState`, expected to fail.
+**Test.** `AutosaveTest.withoutStateAKeptMessageOutlastsTwoRestartsAndNoPayloadIsWritten`, and `BridgeServiceIT` on real processes.

@@ -1,9 +1,11 @@
-# B614: local topics do not work until the bridge has first reached its node (open)
+# B614: local topics did not work until the bridge had first reached its node
 
 **Found by** the tester of clients and connectors, a model.
 
-**How it shows.** The bridge starts without its node, and its port stays closed, although `--local` topics "work while the node is away".
+**How it showed.** The bridge started without its node, and its port stayed closed.
 
-**Cause.** The library can reconnect, but cannot begin unconnected, and the bridge dials before it listens. No fix has been tried.
+**Cause.** The bridge dialled before it listened.
 
-**Test.** `BridgeTest.localTopicsNeedNoNodeAtTheStart`, expected to fail.
+**Fix.** With `--local` it listens first. Without it the port still opens only once the node is there, since a client that cannot connect tries again, and one that is refused a publication may drop it.
+
+**Test.** `BridgeServiceIT.localTopicsNeedNoNodeAndAKeptMessageOutlastsTheBridgeWithoutState`.

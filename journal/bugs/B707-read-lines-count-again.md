@@ -1,11 +1,11 @@
-# B707: read lines of a resumed group count as unread (open)
+# B707: read lines of a resumed group counted as unread
+
+**Found by** a tester of the fixes, a model.
 
 **How it showed.** The server was restarted while the page was closed. A group that had been joined by name counted all its lines again.
 
-**Cause.** The server goes back into it only when a phone asks, so its lines come after the page has caught up, and are news.
+**Cause.** Its lines came after the page had caught up, and so were news.
 
-**Why it is open.** Going by their dates would hide old lines that arrive late from the other side of a split. The feed would have to mark where each group's log ends.
+**Fix.** The server marks the lines that it reads before the end of a group's log. Those are judged by the saved mark, as at a reload.
 
-**Test.** `ReadingIT.aReadLineStaysReadThoughItIsToldAfterThePageHasCaughtUp`, which is expected to fail.
-
-**Found by** a tester of the fixes, a model.
+**Test.** `ReadingIT.aReadLineStaysReadThoughItIsToldAfterThePageHasCaughtUp`.

@@ -240,18 +240,26 @@ public final class Bridge implements AutoCloseable {
    *
    * @throws IOException if the node refuses one
    */
-  public void join(List<String> groups) throws IOException {
+  public void join(List<String> groups) throws IOException, InterruptedException {
     required.addAll(groups);
+    while (!tryToJoin(groups)) {
+      Thread.sleep(Broker.TICK_MS);
+    }
+  }
+
+  /** Returns false if the node is stopping, or away. */
+  private boolean tryToJoin(List<String> groups) throws IOException {
     var joins =
         groups.stream()
             .map(group ->
                 CompletableFuture.completedFuture(group).thenComposeAsync(broker::join, loop))
             .toList();
     for (CompletableFuture<Verdict> joined : joins) {
-      if (!joined.join().succeeded()) {
+      if (!joined.join().succeeded() && !joined.join().isPassing()) {
         throw new IOException(joined.join().reason());
       }
     }
+    return joins.stream().allMatch(joined -> joined.join().succeeded());
   }
 
   /** Waits until the bridge can serve no more, and returns why. */

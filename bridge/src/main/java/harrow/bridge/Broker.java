@@ -101,7 +101,23 @@ final class Broker {
   /** A client's answers come in the order of its publications, though their verdicts need not. */
   CompletableFuture<Verdict> publish(
       String clientId, Publication publication, Consumer<Verdict> answer) {
-    CompletableFuture<Verdict> verdict = route(clientId, publication);
+    return await(clientId, publication, route(clientId, publication, false), answer);
+  }
+
+  void publish(LastWill will) {
+    var _ =
+        await(
+            will.clientId(),
+            will.publication(),
+            route(will.clientId(), will.publication(), true),
+            _ -> {});
+  }
+
+  private CompletableFuture<Verdict> await(
+      String clientId,
+      Publication publication,
+      CompletableFuture<Verdict> verdict,
+      Consumer<Verdict> answer) {
     outbox(clientId)
         .add(
             publication,
@@ -115,7 +131,8 @@ final class Broker {
     return verdict;
   }
 
-  private CompletableFuture<Verdict> route(String clientId, Publication publication) {
+  private CompletableFuture<Verdict> route(
+      String clientId, Publication publication, boolean isWill) {
     if (local.covers(publication.topic())) {
       return CompletableFuture.completedFuture(publishHere(publication));
     }
@@ -124,7 +141,8 @@ final class Broker {
       return notAGroup();
     }
     Outgoing outgoing =
-        new Outgoing(clientId, publication, wills.claim(clientId, publication.topic()), nowMs());
+        new Outgoing(
+            clientId, publication, wills.claim(clientId, publication.topic()), nowMs(), isWill);
     lanes.of(group).add(outgoing);
     return outgoing.verdict;
   }

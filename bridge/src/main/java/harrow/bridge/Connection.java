@@ -216,6 +216,7 @@ final class Connection extends SimpleChannelInboundHandler<MqttMessage> {
 
   private void dispatch(Accepted parts, MqttMessage message) {
     Session session = parts.session();
+    session.onHeard();
     switch (message.fixedHeader().messageType()) {
       case PUBLISH -> {
         if (message.fixedHeader().qosLevel() == MqttQoS.AT_MOST_ONCE && isServed()) {

@@ -160,16 +160,18 @@ final class Envelope {
     return new Opened(value.cleared() ? publication.withoutBody() : publication, opened.id(), 0);
   }
 
-  /** Its expiry has run on for as long as it was kept. */
-  static Publication unwrap(KeptMessage message) {
+  /** Its expiry has run on for as long as it was kept. If that has passed, the result is empty. */
+  static Optional<Publication> unwrap(KeptMessage message) {
     Opened opened = unwrap(message.group(), message.payload());
     Publication publication = opened.publication().retained(false);
     if (publication.expiryS().isEmpty()) {
-      return publication;
+      return Optional.of(publication);
     }
     long expiryS = publication.expiryS().getAsLong();
     long ageS = (opened.keepS() > 0 ? opened.keepS() : expiryS) - message.expiresIn().toSeconds();
-    return publication.expiringIn(Math.max(1, expiryS - Math.max(0, ageS)));
+    return ageS > expiryS || (ageS == expiryS && message.expiresIn().isZero())
+        ? Optional.empty()
+        : Optional.of(publication.expiringIn(Math.max(1, expiryS - Math.max(0, ageS))));
   }
 
   private static Opened bare(String topic, Payload payload) {

@@ -55,7 +55,11 @@ final class Inbox {
       boolean retain,
       int packetId,
       boolean released,
-      Optional<String> keptId) {}
+      Optional<String> keptId) {
+    int bytes() {
+      return ENTRY_BYTES + dated.publication().packetBytes(qos);
+    }
+  }
 
   /** A connection, with the limits of its CONNECT. */
   private record Outlet(Channel channel, long window, long mostPacketBytes) {}
@@ -176,13 +180,14 @@ final class Inbox {
     return owed;
   }
 
-  /** Takes what an earlier run owed, before any connection. */
+  /** Takes what has had room elsewhere, or what an earlier run owed. */
   void restore(Owed owed) {
-    int entryBytes = ENTRY_BYTES + owed.dated().publication().packetBytes(owed.qos());
+    int entryBytes = owed.bytes();
     Entry entry = new Entry(owed.dated(), owed.qos(), owed.retain(), entryBytes, owed.keptId());
     bytes += entryBytes;
     if (owed.packetId() == 0) {
       waiting.add(entry);
+      drain();
       return;
     }
     // The client may still hold later ones of QoS 2, which then come again under the same ids.
@@ -191,6 +196,17 @@ final class Inbox {
     if (owed.released()) {
       released.add(owed.packetId());
     }
+  }
+
+  /** Nothing of QoS 0 is kept for a client that is away. */
+  boolean wants(int qos) {
+    return outlet != null || qos > 0;
+  }
+
+  /** Dates a plain message that must wait elsewhere first. */
+  Owed owe(Publication publication, int qos, boolean retain) {
+    return new Owed(
+        new Dated(publication, clock.getAsLong()), qos, retain, 0, false, Optional.empty());
   }
 
   void noteGap(String group, String description) {
@@ -204,7 +220,7 @@ final class Inbox {
 
   private boolean add(
       Publication publication, int qos, boolean retain, int entryBytes, Optional<String> keptId) {
-    if (outlet == null && qos == 0) {
+    if (!wants(qos)) {
       return true;
     }
     if (bytes + entryBytes > MOST_BYTES) {

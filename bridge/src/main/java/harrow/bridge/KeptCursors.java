@@ -91,7 +91,7 @@ final class KeptCursors {
     String group = message.group();
     if (!lanes.of(group).awaits(message.id())) {
       if (isFirst(message.id())) {
-        sessions.offerKept(Envelope.unwrap(message), message.id());
+        Envelope.unwrap(message).ifPresent(fresh -> sessions.offerKept(fresh, message.id()));
       }
     } else if (cursors.get(group) instanceof String before) {
       holds.merge(

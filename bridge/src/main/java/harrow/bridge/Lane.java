@@ -2,9 +2,11 @@ package harrow.bridge;
 
 import harrow.client.Event;
 import harrow.client.Outcome;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
@@ -169,11 +171,20 @@ final class Lane {
 
   /**
    * Fails what it holds. A QoS 2 publication that may have been delivered is kept for the node's
-   * return, since its client would send it again as a new one.
+   * return, since its client would send it again as a new one. So are those that it must follow.
    */
   private void giveUp(Verdict verdict) {
     Map<Long, Outgoing> failed = new TreeMap<>(toResend);
-    failed.values().removeIf(each -> each.publication.qos() == 2 && verdict.isPassing());
+    Set<String> staying = new HashSet<>();
+    toResend
+        .descendingMap()
+        .forEach((number, each) -> {
+          if ((each.publication.qos() == 2 && verdict.isPassing())
+              || staying.contains(each.clientId)) {
+            staying.add(each.clientId);
+            failed.remove(number);
+          }
+        });
     toResend.keySet().removeAll(failed.keySet());
     failed.values().forEach(each -> each.verdict.complete(verdict));
     while (!waiting.isEmpty()) {

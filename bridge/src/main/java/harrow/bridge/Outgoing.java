@@ -32,7 +32,8 @@ final class Outgoing {
   final Publication publication;
   final CompletableFuture<Verdict> verdict = new CompletableFuture<>();
 
-  private final String clientId;
+  final String clientId;
+  private final boolean isWill;
   private final Optional<String> claim;
   private final long publishedMs;
   private @Nullable Put first;
@@ -43,7 +44,13 @@ final class Outgoing {
   /**
    * @param claim the name under which its client has a will for this topic
    */
-  Outgoing(String clientId, Publication publication, Optional<String> claim, long publishedMs) {
+  Outgoing(
+      String clientId,
+      Publication publication,
+      Optional<String> claim,
+      long publishedMs,
+      boolean isWill) {
+    this.isWill = isWill;
     this.clientId = clientId;
     this.publication = publication;
     this.claim = claim;
@@ -110,7 +117,7 @@ final class Outgoing {
     Optional<Duration> keep =
         groups
             .keepFor()
-            .filter(_ -> going.qos() == 1 && !going.retain())
+            .filter(_ -> going.qos() == 1 && !going.retain() && !isWill)
             .map(time -> Collections.min(List.of(time, going.lifetime().orElse(time))));
     Payload payload = Envelope.wrap(going, id, roomBytes, keep.map(Duration::toSeconds).orElse(0L));
     Verdict size = checkSize(going, payload, roomBytes);

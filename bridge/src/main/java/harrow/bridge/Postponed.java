@@ -1,15 +1,20 @@
 package harrow.bridge;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** The ids of the kept messages for which one session has had no room. The node's disk has them. */
+/**
+ * The ids of the kept messages for which one session has had no room. The node's disk has them.
+ * Whatever else comes in their group meanwhile waits here behind them.
+ */
 final class Postponed {
   /** An id is shared among the sessions, so this is its place in a set. */
   private static final int ENTRY_BYTES = 48;
@@ -26,6 +31,10 @@ final class Postponed {
    */
   private final Map<String, Dated> atHand = new HashMap<>();
 
+  /** By the id that they come after. */
+  private final Map<String, List<Inbox.Owed>> followers = new HashMap<>();
+
+  private long followerBytes;
   private long bytesAtHand;
   private int count;
 
@@ -44,13 +53,33 @@ final class Postponed {
     return true;
   }
 
-  void remove(String group, String id) {
+  /** Some of its group must have been postponed. Returns false if there is no room. */
+  boolean addFollower(Inbox.Owed message) {
+    boolean hasRoom = followerBytes + message.bytes() <= Inbox.MOST_BYTES / 2;
+    if (hasRoom) {
+      follow(
+          Objects.requireNonNull(byGroup.get(message.dated().publication().group())).getLast(),
+          message);
+    }
+    return hasRoom;
+  }
+
+  void follow(String id, Inbox.Owed message) {
+    followers.computeIfAbsent(id, _ -> new ArrayList<>()).add(message);
+    followerBytes += message.bytes();
+  }
+
+  /** Returns those that were waiting right behind it. */
+  List<Inbox.Owed> remove(String group, String id) {
     if (byGroup.get(group) instanceof Set<String> ids && ids.remove(id)) {
       count--;
       bytesAtHand -=
           atHand.remove(id) instanceof Dated held ? held.publication().packetBytes(1) : 0;
       byGroup.remove(group, Set.of());
     }
+    List<Inbox.Owed> freed = Objects.requireNonNullElse(followers.remove(id), List.of());
+    followerBytes -= freed.stream().mapToLong(Inbox.Owed::bytes).sum();
+    return freed;
   }
 
   Optional<Dated> atHand(String id) {
@@ -67,7 +96,14 @@ final class Postponed {
   }
 
   long bytes() {
-    return (long) ENTRY_BYTES * count;
+    return (long) ENTRY_BYTES * count + followerBytes;
+  }
+
+  /** Without those of QoS 0. */
+  Map<String, List<Inbox.Owed>> copyFollowers() {
+    Map<String, List<Inbox.Owed>> copy = new HashMap<>(followers);
+    copy.replaceAll((_, all) -> all.stream().filter(each -> each.qos() > 0).toList());
+    return copy;
   }
 
   Map<String, List<String>> copy() {

@@ -54,8 +54,8 @@ final class Refill {
   private static void offer(KeptMessage message, Set<Session> takers) {
     if (takers.stream()
         .anyMatch(each -> each.postponed.of(message.group()).contains(message.id()))) {
-      Publication publication = Envelope.unwrap(message);
-      takers.removeIf(session -> !session.refill(publication, message.id()));
+      Envelope.unwrap(message)
+          .ifPresent(fresh -> takers.removeIf(session -> !session.refill(fresh, message.id())));
     }
   }
 }

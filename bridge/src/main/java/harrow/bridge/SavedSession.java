@@ -4,17 +4,16 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import harrow.client.Payload;
 import io.netty.handler.codec.mqtt.MqttQoS;
 import io.netty.handler.codec.mqtt.MqttSubscriptionOption;
 import io.netty.handler.codec.mqtt.MqttSubscriptionOption.RetainedHandlingPolicy;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * What outlasts the bridge of one session, and its form as JSON.
@@ -32,9 +31,9 @@ record SavedSession(
     Map<String, MqttSubscriptionOption> filters,
     List<Inbox.Owed> owed,
     String origin,
-    Map<String, List<String>> postponed) {
+    Map<String, List<String>> postponed,
+    Map<String, List<Inbox.Owed>> followers) {
   private static final int VERSION = 3;
-  private static final Envelope.Id NO_ID = new Envelope.Id("saved", 0);
 
   static final ObjectMapper JSON =
       new ObjectMapper()
@@ -60,17 +59,6 @@ record SavedSession(
   private record Filter(
       String filter, int qos, boolean noLocal, boolean retainAsPublished, int retainHandling) {}
 
-  /** Its envelope is empty if it has a place among the {@link SharedPayloads}. */
-  private record Message(
-      String group,
-      byte[] envelope,
-      int place,
-      long sinceMs,
-      int qos,
-      boolean retain,
-      int packetId,
-      boolean released) {}
-
   private record Form(
       int version,
       Moment saved,
@@ -79,9 +67,10 @@ record SavedSession(
       long expiryMs,
       long awayUntilMs,
       List<Filter> filters,
-      List<Message> messages,
+      List<SavedMessage> messages,
       String origin,
       Map<String, List<String>> postponed,
+      Map<String, List<SavedMessage>> followers,
       String payloads) {}
 
   /** Returns it without its messages. The kept ones are to be read from the node's disk again. */
@@ -94,11 +83,7 @@ record SavedSession(
     postponed.forEach(
         (group, later) -> ids.computeIfAbsent(group, _ -> new ArrayList<>()).addAll(later));
     return new SavedSession(
-        clientId, groups, expiryMs, awayUntilMs, filters, List.of(), origin, ids);
-  }
-
-  static byte[] envelope(Publication publication) {
-    return Envelope.wrap(publication, NO_ID, 0).bytes();
+        clientId, groups, expiryMs, awayUntilMs, filters, List.of(), origin, ids, Map.of());
   }
 
   byte[] encode(Moment now, SharedPayloads payloads) throws IOException {
@@ -111,21 +96,8 @@ record SavedSession(
                 option.isNoLocal(),
                 option.isRetainAsPublished(),
                 option.retainHandling().value())));
-    List<Message> messages = new ArrayList<>();
-    for (Inbox.Owed each : owed) {
-      Publication publication = each.dated().publication();
-      int place = payloads.placeOf(publication);
-      messages.add(
-          new Message(
-              publication.group(),
-              place == SharedPayloads.UNSHARED ? envelope(publication) : new byte[0],
-              place,
-              each.dated().sinceMs(),
-              each.qos(),
-              each.retain(),
-              each.packetId(),
-              each.released()));
-    }
+    Map<String, List<SavedMessage>> behind = new LinkedHashMap<>();
+    followers.forEach((id, all) -> behind.put(id, SavedMessage.of(all, payloads)));
     return JSON.writeValueAsBytes(
         new Form(
             VERSION,
@@ -135,9 +107,10 @@ record SavedSession(
             expiryMs,
             awayUntilMs,
             listed,
-            messages,
+            SavedMessage.of(owed, payloads),
             origin,
             postponed,
+            behind,
             payloads.name()));
   }
 
@@ -171,26 +144,15 @@ record SavedSession(
               RetainedHandlingPolicy.valueOf(each.retainHandling)));
     }
     long shiftMs = now.uptimeMs - form.saved.uptimeMs;
-    List<Inbox.Owed> owed = new ArrayList<>();
-    for (Message each : form.messages) {
-      byte[] envelope =
-          each.place == SharedPayloads.UNSHARED
-              ? each.envelope
-              : payloads.read(form.payloads).get(each.place);
-      Publication publication =
-          shared.computeIfAbsent(
-              List.of(each.group, ByteBuffer.wrap(envelope)),
-              _ -> Envelope.unwrap(each.group, Payload.of(envelope)).publication());
-      long sinceMs = each.sinceMs + shiftMs - now.mostSince(form.saved);
-      owed.add(
-          new Inbox.Owed(
-              new Dated(publication, sinceMs),
-              Math.clamp(each.qos, 1, 2),
-              each.retain,
-              each.packetId,
-              each.released,
-              Optional.empty()));
-    }
+    boolean shares =
+        Stream.concat(
+                form.messages.stream(), form.followers.values().stream().flatMap(List::stream))
+            .anyMatch(SavedMessage::isShared);
+    List<byte[]> envelopes = shares ? payloads.read(form.payloads) : List.of();
+    Function<SavedMessage, Inbox.Owed> read =
+        each -> each.read(envelopes, shared, shiftMs - now.mostSince(form.saved));
+    Map<String, List<Inbox.Owed>> followers = new LinkedHashMap<>();
+    form.followers.forEach((id, all) -> followers.put(id, all.stream().map(read).toList()));
     long untilMs =
         form.awayUntilMs == 0
             ? now.uptimeMs + form.expiryMs
@@ -201,13 +163,14 @@ record SavedSession(
         form.expiryMs,
         untilMs,
         filters,
-        owed,
+        form.messages.stream().map(read).toList(),
         form.origin,
-        form.postponed);
+        form.postponed,
+        followers);
   }
 
   private static void upgradeFrom2(ObjectNode old) {
-    old.put("version", 3).put("payloads", "");
+    old.put("version", 3).put("payloads", "").putObject("followers");
     old.findParents("envelope")
         .forEach(message -> ((ObjectNode) message).put("place", SharedPayloads.UNSHARED));
   }

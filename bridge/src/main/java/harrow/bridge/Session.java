@@ -41,6 +41,9 @@ final class Session {
   /** Whether it has been connected before, and has missed nothing that it was owed since. */
   private boolean whole;
 
+  /** Whether the CONNACK that told of a loss may have been lost itself. */
+  private boolean unaware;
+
   private long expiryMs;
   private long changes;
 
@@ -58,7 +61,8 @@ final class Session {
    *     messages
    */
   boolean resume(List<String> unheard) {
-    boolean present = whole;
+    boolean present = whole && !unaware;
+    unaware = !present && subscriptions.bytes() > 0;
     if (!present) {
       unreleased.clear();
       inbox.forgetPacketIds();
@@ -66,6 +70,11 @@ final class Session {
     whole = unheard.stream().noneMatch(subscriptions::needs);
     graceBytes = inbox.isBehind() ? inbox.acknowledgedBytes() + Inbox.MOST_BYTES / 2 : 0;
     return present;
+  }
+
+  /** The client has sent something after its CONNECT, and so has had the answer to that. */
+  void onHeard() {
+    unaware = false;
   }
 
   /** A connection has begun or ended, and this is how long the session is to outlast it. */
@@ -129,9 +138,8 @@ final class Session {
     if (!inbox.hasRoomFor(publication)) {
       return false;
     }
-    postponed.remove(publication.group(), id);
-    changes++;
     offer(publication, Optional.of(id), () -> false);
+    endPostponement(publication.group(), id);
     return true;
   }
 
@@ -148,13 +156,17 @@ final class Session {
         break;
       }
       lost |= held.isEmpty();
-      postponed.remove(group, id);
-      changes++;
+      endPostponement(group, id);
     }
     if (lost) {
       inbox.noteGap(group, "expired");
       overflow();
     }
+  }
+
+  private void endPostponement(String group, String id) {
+    postponed.remove(group, id).forEach(inbox::restore);
+    changes++;
   }
 
   /** Sends one copy, at the highest QoS of the subscriptions that want it (MQTT-3.3.4-2). */
@@ -168,11 +180,19 @@ final class Session {
         retain |= publication.retain() && option.isRetainAsPublished();
       }
     }
-    if (qos >= 0 && postpone.getAsBoolean()) {
+    qos = Math.min(qos, publication.qos());
+    if (qos < 0) {
+      return;
+    }
+    if (postpone.getAsBoolean()) {
       changes++;
-    } else if (qos >= 0) {
-      onOffered(
-          publication, inbox.add(publication, Math.min(qos, publication.qos()), retain, keptId));
+    } else if (keptId.isEmpty()
+        && postponed.groups().contains(publication.group())
+        && inbox.wants(qos)) {
+      changes++;
+      onOffered(publication, postponed.addFollower(inbox.owe(publication, qos, retain)));
+    } else {
+      onOffered(publication, inbox.add(publication, qos, retain, keptId));
     }
   }
 

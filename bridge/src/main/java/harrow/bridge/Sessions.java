@@ -82,7 +82,8 @@ final class Sessions {
         session.subscriptions.copy(),
         session.inbox.owed(),
         session.origin,
-        session.postponed.copy());
+        session.postponed.copy(),
+        session.postponed.copyFollowers());
   }
 
   /** Takes the sessions of an earlier run. Each has missed whatever came while no bridge ran. */
@@ -97,6 +98,9 @@ final class Sessions {
             .postponed()
             .forEach((group, ids) ->
                 ids.forEach(id -> session.postponed.add(group, id, Optional.empty())));
+        saved
+            .followers()
+            .forEach((id, all) -> all.forEach(each -> session.postponed.follow(id, each)));
         away.put(session.clientId, new Away(session, saved.awayUntilMs()));
         for (String group : saved.groups()) {
           session.inbox.noteGap(group, "rejoin");

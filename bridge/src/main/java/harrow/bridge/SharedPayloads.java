@@ -44,7 +44,7 @@ final class SharedPayloads {
 
   byte[] encode() throws IOException {
     return SavedSession.JSON.writeValueAsBytes(
-        places.keySet().stream().map(SavedSession::envelope).toList());
+        places.keySet().stream().map(SavedMessage::wrap).toList());
   }
 
   static List<byte[]> decode(byte[] bytes) throws IOException {

@@ -94,7 +94,7 @@ final class Wills {
         && !broker.hasUnanswered(clientId)) {
       due.remove(clientId);
       if (!release(will, true)) {
-        publish(will);
+        broker.publish(will);
       }
     }
   }
@@ -104,7 +104,7 @@ final class Wills {
     if (due.remove(clientId) instanceof Due(LastWill will, long atMs)) {
       discard(will);
       if (atMs <= broker.nowMs()) {
-        publish(will);
+        broker.publish(will);
       }
     }
   }
@@ -146,9 +146,5 @@ final class Wills {
                   why -> broker.log("the node still holds " + will.clientId() + "'s will: " + why));
             });
     return true;
-  }
-
-  private void publish(LastWill will) {
-    var _ = broker.publish(will.clientId(), will.publication(), _ -> {});
   }
 }

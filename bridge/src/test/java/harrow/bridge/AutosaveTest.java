@@ -181,6 +181,29 @@ class AutosaveTest {
     assertThat(rig.readAll(500, _ -> {})).containsSubsequence(Rig.numbers(500));
   }
 
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void aPlainMessageWaitsBehindThem(boolean restart) throws IOException {
+    rig.say(STORED + "8206 0001 000167 01" + "e000");
+    List<KeptMessage> messages = new ArrayList<>();
+    for (int i = 0; i < 500; i++) {
+      String text = "%-50000s".formatted("<" + i + ">");
+      if (i % 50 == 49) {
+        rig.deliver(text.strip());
+      } else {
+        messages.add(Rig.kept("b." + i, new Payload.Text(text), true, Duration.ofHours(1)));
+        rig.broker.on(new KeptEvent.Arrived(messages.getLast(), ""));
+      }
+    }
+    if (restart) {
+      stop();
+      start();
+    }
+
+    rig.disk.addAll(messages);
+    assertThat(rig.readAll(500, _ -> {})).containsSubsequence(Rig.numbers(500));
+  }
+
   @Test
   void aPayloadThatManySessionsHoldIsSavedOnce() throws IOException {
     for (int i = 0; i < 20; i++) {

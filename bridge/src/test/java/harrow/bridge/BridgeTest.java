@@ -102,6 +102,29 @@ class BridgeTest {
     }
   }
 
+  @Test
+  @Timeout(60)
+  void itWaitsOutANodeThatIsStopping(@TempDir Path directory) throws Exception {
+    try (var server = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
+      var starting = start(server, directory.resolve("s"));
+      try (SocketChannel node = greet(server);
+          Bridge bridge = starting.get()) {
+        BufferedReader requests = new BufferedReader(Channels.newReader(node, UTF_8));
+        var answers =
+            new FutureTask<>(() -> {
+              assertThat(requests.readLine()).contains("join");
+              say(node, "{'event':'error','group':'f','reason':'the node is stopping'}");
+              assertThat(requests.readLine()).contains("join");
+              say(node, VIEW.formatted("f"));
+              return true;
+            });
+        Thread.ofPlatform().start(answers);
+        bridge.join(List.of("f"));
+        assertThat(answers.get()).isTrue();
+      }
+    }
+  }
+
   private static FutureTask<Bridge> start(ServerSocketChannel server, Path path)
       throws IOException {
     server.bind(UnixDomainSocketAddress.of(path));

@@ -70,6 +70,26 @@ class KeptTest extends Rig {
     broker.on(new KeptEvent.Live(message(OTHER, text), disk.getLast()));
   }
 
+  @Test
+  void aWillThatTheBridgeItselfPublishesIsNotKept() {
+    say(WITH_WILL + "3006 000167 313131");
+    channel.close();
+    connect(CONNECT_3);
+    Sent will = sent.getLast();
+    assertThat(will.body()).isEqualTo("w");
+    assertThat(keptBodies).isEmpty();
+  }
+
+  @Test
+  void aLateMessageWhoseExpiryHasPassedIsNotSent() {
+    say(CONNECT_5 + packet("32", "000167 0001 05 0200000003 31"));
+    Rig far = new Rig();
+    far.say(CONNECT_5 + "8207 0001 00 000167 01");
+    far.broker.on(
+        new KeptEvent.Arrived(kept("a.1", sent.getFirst().payload(), true, Duration.ZERO), ""));
+    assertThat(far.heard()).isEmpty();
+  }
+
   private static KeptEvent late(Sent own) {
     KeptMessage message = kept("a." + own.body(), own.payload(), true, Duration.ofSeconds(15));
     return new KeptEvent.Arrived(message, "");

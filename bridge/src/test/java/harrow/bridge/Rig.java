@@ -32,7 +32,6 @@ import java.util.stream.IntStream;
 
 /** A broker between MQTT's bytes and a node that the test plays. It grants {@code g} (hex 67). */
 class Rig implements Groups {
-  final List<String> resigned = new ArrayList<>();
   static final String CONNECT_3 = "100d 00044d515454 04 02 0000 000161";
   static final String CONNECT_5 = "100e 00044d515454 05 02 0000 00 000161";
   static final String ANONYMOUS = "100c 00044d515454 04 02 0000 0000";
@@ -64,6 +63,8 @@ class Rig implements Groups {
   final List<Sent> sent = new ArrayList<>();
   final List<String> log = new ArrayList<>();
   final List<String> joined = new ArrayList<>();
+  final List<String> resigned = new ArrayList<>();
+  final List<Payload> keptBodies = new ArrayList<>();
   final Map<String, CompletableFuture<Optional<String>>> joins = new HashMap<>();
 
   /** The cursor from which each group is followed. */
@@ -244,6 +245,7 @@ class Rig implements Groups {
 
   @Override
   public CompletableFuture<Outcome> keep(Send send, Duration time, Consumer<String> saved) {
+    keptBodies.add(send.payload());
     CompletableFuture<Outcome> outcome = send(send);
     saved.accept("a." + sent.getLast().body());
     return outcome;

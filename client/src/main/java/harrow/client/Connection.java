@@ -2,6 +2,7 @@ package harrow.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.BindException;
@@ -30,6 +31,7 @@ final class Connection implements AutoCloseable {
   private static final long STRAY_MS = 100;
 
   private final SocketChannel channel;
+  private final LongSupplier clock;
   private final JsonLines.Reader lines;
   // Sends, the only requests that come in bulk, are bounded by the client's window.
   private final BlockingQueue<JsonNode> requests = new LinkedBlockingQueue<>();
@@ -41,14 +43,15 @@ final class Connection implements AutoCloseable {
   private String node = "";
   private long originMs;
 
-  private Connection(SocketChannel channel) throws IOException {
+  private Connection(SocketChannel channel, LongSupplier clock) throws IOException {
+    this.clock = clock;
     this.channel = channel;
     this.lines = new JsonLines.Reader(Channels.newInputStream(channel), this::beforeRead);
   }
 
   static Connection open(Path socket, LongSupplier clock) throws IOException {
     long dialledMs = clock.getAsLong();
-    Connection connection = new Connection(dial(socket));
+    Connection connection = new Connection(dial(socket), clock);
     CompletableFuture<Void> greeted = new CompletableFuture<>();
     var _ =
         greeted
@@ -59,7 +62,7 @@ final class Connection implements AutoCloseable {
               }
             });
     try {
-      connection.greet(dialledMs, clock);
+      connection.greet(dialledMs);
       greeted.complete(null);
       return connection;
     } catch (IOException e) {
@@ -90,7 +93,7 @@ final class Connection implements AutoCloseable {
     return e instanceof BindException;
   }
 
-  private void greet(long dialledMs, LongSupplier clock) throws IOException {
+  private void greet(long dialledMs) throws IOException {
     JsonNode hello = read();
     if (!Wire.text(hello, "event").equals("hello") || hello.path("protocol").asInt() != 1) {
       throw new IOException("expected a hello of protocol 1, but got " + hello);
@@ -123,8 +126,15 @@ final class Connection implements AutoCloseable {
     afterBatch.run();
   }
 
+  /** The time for which an event has waited to be read is taken from its time left. */
   JsonNode read() throws IOException {
-    return lines.read();
+    JsonNode event = lines.read();
+    if (event.get("expires_ms") instanceof JsonNode left
+        && event.get("clock_ms") instanceof JsonNode then) {
+      long waitedMs = Math.max(0, clock.getAsLong() - originMs - then.asLong() - STRAY_MS);
+      ((ObjectNode) event).put("expires_ms", Math.max(0, left.asLong() - waitedMs));
+    }
+    return event;
   }
 
   void write(JsonNode request) {

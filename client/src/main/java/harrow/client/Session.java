@@ -315,9 +315,9 @@ final class Session {
     Event.Message message = Wire.message(json, connection.originMs());
     if (json.has("id") && keeping.takeLive(message, json)) {
       positions.note(message);
-    } else if (json.has("stamp") && store.watches(message.group())) {
+    } else if (json.has("stamp")
+        && store.takeLive(new StoreEvent.Live(message, StoreWire.value(json)))) {
       positions.note(message);
-      store.tell(message.group(), new StoreEvent.Live(message, StoreWire.value(json)));
     } else {
       listener.accept(message);
     }

@@ -19,6 +19,7 @@ public final class Store {
   private final Supplier<Session> session;
   private final Consumer<Runnable> callbacks;
   private final Map<String, Consumer<StoreEvent>> watchers = new ConcurrentHashMap<>();
+  private volatile Optional<Consumer<StoreEvent.Live>> hearer = Optional.empty();
 
   /** Watchers are run through {@code callbacks}, as the client's listener is. */
   Store(Supplier<Session> session, Consumer<Runnable> callbacks) {
@@ -61,6 +62,24 @@ public final class Store {
   public void watch(String group, Consumer<StoreEvent> watcher) {
     watchers.put(group, watcher);
     session.get().watch(group);
+  }
+
+  /**
+   * Tells of the live values in groups that are not watched, on the listener's thread. Otherwise
+   * those reach the client's listener as plain messages, without their keys.
+   */
+  public void listen(Consumer<StoreEvent.Live> hearer) {
+    this.hearer = Optional.of(hearer);
+  }
+
+  /** Returns false if it is for the client's listener. */
+  boolean takeLive(StoreEvent.Live live) {
+    if (watches(live.value().group())) {
+      tell(live.value().group(), live);
+      return true;
+    }
+    hearer.ifPresent(each -> callbacks.accept(() -> each.accept(live)));
+    return hearer.isPresent();
   }
 
   boolean watches(String group) {

@@ -71,6 +71,7 @@ final class Loop {
     long beforeUs = clock.nowUs();
     Rest rest = sleepUntil(beforeUs, dueUs);
     long nowUs = clock.nowUs();
+    clients.beginCycle(nowUs);
     if (nowUs - ClientSocket.AWAY_US > Math.max(beforeUs, dueUs)) {
       // A stopped process wakes with nothing ready, and would judge others without having looked.
       ready.clear();

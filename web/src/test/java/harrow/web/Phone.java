@@ -87,6 +87,22 @@ final class Phone implements AutoCloseable {
     browser.executeCdpCommand("Emulation.setFocusEmulationEnabled", Map.of("enabled", true));
   }
 
+  /** Slows what the phone receives, or with -1 no longer does. */
+  void limitTo(int bytesPerSecond) {
+    browser.executeCdpCommand("Network.enable", Map.of());
+    browser.executeCdpCommand(
+        "Network.emulateNetworkConditions",
+        Map.of(
+            "offline",
+            false,
+            "latency",
+            0,
+            "downloadThroughput",
+            bytesPerSecond,
+            "uploadThroughput",
+            -1));
+  }
+
   interface Step {
     void run() throws Exception;
   }

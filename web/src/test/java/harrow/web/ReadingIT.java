@@ -2,7 +2,6 @@ package harrow.web;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harrow.testing.OpenBug;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -24,7 +23,6 @@ class ReadingIT extends AtAScriptedNode {
 
   /** So it is in a group that a restarted server goes back into only when a phone asks. */
   @Test
-  @OpenBug(id = "B707", failsWith = "unread counts")
   void aReadLineStaysReadThoughItIsToldAfterThePageHasCaughtUp() throws Exception {
     Await.until("the follow", node.follows::get, count -> count == 1);
     node.log("ben.1", "ben", "'text':'read','sent_ms':1000");
@@ -40,6 +38,30 @@ class ReadingIT extends AtAScriptedNode {
     phone.shows("#groups .count", "1 urgent");
 
     assertThat(phone.texts("#groups .count")).as("unread counts").containsExactly("1 urgent");
+  }
+
+  @Test
+  void aLineThatTakesLongerThanTheSilenceAllowedStillArrives() throws Exception {
+    phone.limitTo(8000);
+    try {
+      killTheServer();
+      startTheServer(Duration.ZERO);
+      phone.headline("All 3 devices in touch");
+      node.deliver("ben", true, "x ".repeat(29_500));
+      node.deliver("ben", true, "the next line");
+      phone.row("the next line");
+    } finally {
+      phone.limitTo(-1);
+    }
+  }
+
+  @Test
+  void aValueShowsItsKeyAndAClearingSaysSo() throws Exception {
+    String put = "'from':'ben/1','proved':true,'key':'north-bridge','text':'closed',";
+    node.tell("message", put + "'seq':1,'stamp':'1'");
+    node.tell("message", put + "'seq':2,'stamp':'2','cleared':true");
+    phone.row("north-bridge = closed");
+    phone.row("north-bridge is cleared");
   }
 
   @Test

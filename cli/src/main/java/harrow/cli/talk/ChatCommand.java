@@ -61,6 +61,7 @@ public final class ChatCommand implements Callable<Integer> {
             stay.on(event);
           })) {
         client.onAbsence(narrator.absences::note);
+        client.store().listen(room::onValue);
         client
             .keeping()
             .consume(
@@ -68,7 +69,7 @@ public final class ChatCommand implements Callable<Integer> {
                 "harrow chat",
                 (event, acknowledge) -> {
                   room.onKept(event);
-                  if (!System.out.checkError()) {
+                  if (screen.isSound()) {
                     acknowledge.run();
                   }
                 });

@@ -2,12 +2,14 @@ package harrow.cli.talk;
 
 import harrow.cli.front.Ink;
 import harrow.cli.front.KeptWords;
+import harrow.cli.front.ValueWords;
 import harrow.cli.front.Words;
 import harrow.client.Event;
 import harrow.client.KeptEvent;
 import harrow.client.KeptMessage;
 import harrow.client.Outcome;
 import harrow.client.Repeats;
+import harrow.client.StoreEvent;
 import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
@@ -74,6 +76,10 @@ final class ChatRoom {
       case KeptEvent.Arrived arrived -> heard(arrived.message());
       default -> KeptWords.warning(event).map(Ink.WARN::on).ifPresent(this::print);
     }
+  }
+
+  synchronized void onValue(StoreEvent.Live live) {
+    print(ValueWords.line(live));
   }
 
   synchronized void kept(Line line, Outcome outcome, String id) {

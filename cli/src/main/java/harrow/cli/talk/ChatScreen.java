@@ -17,6 +17,11 @@ interface ChatScreen extends AutoCloseable {
   /** Adds a line to the transcript. */
   void print(String line);
 
+  /** Whether all that was printed has been written. */
+  default boolean isSound() {
+    return !System.out.checkError();
+  }
+
   /** Replaces the lines that tell of this moment. */
   void showLive(List<String> lines);
 

@@ -5,6 +5,7 @@ import harrow.cli.front.Ink;
 import harrow.cli.front.Json;
 import harrow.cli.front.KeptWords;
 import harrow.cli.front.NodeOption;
+import harrow.cli.front.ValueWords;
 import harrow.cli.front.Words;
 import harrow.client.Client;
 import harrow.client.Event;
@@ -12,6 +13,7 @@ import harrow.client.KeptEvent;
 import harrow.client.KeptMessage;
 import harrow.client.Payload;
 import harrow.client.Repeats;
+import harrow.client.StoreEvent;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -92,6 +94,7 @@ public final class SubCommand implements Callable<Integer> {
       Narrator narrator = new Narrator();
       try (Client client = node.connect(event -> show(event, narrator))) {
         client.onAbsence(narrator.absences::note);
+        client.store().listen(this::showValue);
         if (bookmark == null) {
           consume(client);
         } else {
@@ -207,6 +210,24 @@ public final class SubCommand implements Callable<Integer> {
       done.completeExceptionally(Stay.putOut(left));
     }
     endIfDone();
+  }
+
+  private void showValue(StoreEvent.Live live) {
+    if (done.isDone()) {
+      return;
+    }
+    if (live.value().cleared() && !json && !showsSenders()) {
+      printer.flush();
+      System.err.println(ValueWords.line(live));
+    }
+    print(
+        live.value().group(),
+        live.value().payload(),
+        () -> ValueWords.json(live),
+        () -> ValueWords.line(live));
+    if (remaining == 0) {
+      endIfDone();
+    }
   }
 
   private void endIfDone() {

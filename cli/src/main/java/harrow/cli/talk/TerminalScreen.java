@@ -21,7 +21,11 @@ final class TerminalScreen implements ChatScreen {
   private volatile String prompt = PROMPT;
 
   TerminalScreen() throws IOException {
-    terminal = TerminalBuilder.builder().system(true).graphemeCluster(false).build();
+    this(TerminalBuilder.builder().system(true).graphemeCluster(false).build());
+  }
+
+  TerminalScreen(Terminal terminal) throws IOException {
+    this.terminal = terminal;
     editor = new LineReaderImpl(terminal, "harrow");
     editor.setOpt(LineReader.Option.ERASE_LINE_ON_FINISH);
     editor.setOpt(LineReader.Option.DISABLE_EVENT_EXPANSION);
@@ -51,6 +55,11 @@ final class TerminalScreen implements ChatScreen {
   @Override
   public void print(String line) {
     editor.printAbove(line);
+  }
+
+  @Override
+  public boolean isSound() {
+    return !terminal.writer().checkError();
   }
 
   @Override

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.cli.node.Machine.Device;
 import harrow.cli.node.Machine.Ended;
+import harrow.client.Send;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -149,6 +151,51 @@ class ScriptsIT {
     chat.getOutputStream().flush();
     assertThat(member.await("message").get("text").asText()).isEqualTo("12\t5");
     chat.descendants().forEach(ProcessHandle::destroyForcibly);
+  }
+
+  @Test
+  void subShowsAValuesKeyAndItsClearing() throws Exception {
+    Path output = directory.resolve("values");
+    Process sub = machine.start(output, bash("harrow sub ops --from --count 2 2>&1"));
+    while (Files.readString(output).isEmpty()) {
+      Thread.sleep(20);
+    }
+    try (Mirror author = new Mirror(ana.socket)) {
+      author.put(Mirror.of("north-bridge", "closed"));
+      author.put(Mirror.of("north-bridge", "closed").clearing());
+    }
+    assertThat(sub.waitFor()).isZero();
+    assertThat(output)
+        .content()
+        .containsSubsequence("north-bridge = closed", "north-bridge is cleared");
+  }
+
+  @Test
+  void aPausedProgramIsNotToldThatAnExpiredValueOrMessageIsFresh() throws Exception {
+    Path output = directory.resolve("late");
+    Process sub = machine.start(output, bash("exec harrow sub ops --json --count 2"));
+    while (!Files.readString(output).contains("view")) {
+      Thread.sleep(20);
+    }
+    assertThat(shell("kill -STOP " + sub.pid()).status()).isZero();
+    try (Mirror author = new Mirror(ana.socket)) {
+      author.put(Mirror.of("gate", "open").expiringAfter(Duration.ofSeconds(1)));
+      author
+          .client
+          .keeping()
+          .send(Send.text("ops", "cross"), Duration.ofSeconds(1))
+          .join()
+          .outcome()
+          .join();
+    }
+    Thread.sleep(2000);
+    assertThat(shell("kill -CONT " + sub.pid()).status()).isZero();
+
+    assertThat(sub.waitFor()).isZero();
+    assertThat(Files.readAllLines(output))
+        .filteredOn(line -> line.contains("expires_ms"))
+        .hasSize(2)
+        .allMatch(line -> line.contains("\"expires_ms\":0"));
   }
 
   @Test

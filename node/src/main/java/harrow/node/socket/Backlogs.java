@@ -41,7 +41,7 @@ final class Backlogs {
     for (Iterator<Parcel> rest = parcels.iterator(); rest.hasNext(); ) {
       page.clear();
       for (boolean room = true; room && rest.hasNext(); ) {
-        room = page.add(rest.next().notice);
+        room = page.add(rest.next());
       }
       write(page.text(), channel);
     }

@@ -21,6 +21,7 @@ final class Budget {
     private static final int PLACE_BYTES = 8;
 
     final Notice notice;
+    final long madeMs;
 
     /** Counts them in the order in which they were queued. */
     final long number;
@@ -28,7 +29,8 @@ final class Budget {
     private final long weight;
     private int holders;
 
-    private Parcel(Notice notice, long number) {
+    private Parcel(Notice notice, long number, long madeMs) {
+      this.madeMs = madeMs;
       this.number = number;
       this.notice = notice;
       weight = notice.weight();
@@ -41,14 +43,19 @@ final class Budget {
   }
 
   private long usedBytes;
+  private long nowMs;
 
   /** A group's clients are told one after another, so only the latest can be shared. */
   private @Nullable Parcel latest;
 
   @SuppressWarnings("ReferenceEquality")
+  void beginCycle(long nowUs) {
+    nowMs = nowUs / 1000;
+  }
+
   Parcel hold(Notice notice) {
     if (latest == null || latest.notice != notice) {
-      latest = new Parcel(notice, latest == null ? 0 : latest.number + 1);
+      latest = new Parcel(notice, latest == null ? 0 : latest.number + 1, nowMs);
     }
     usedBytes += latest.holders++ == 0 ? latest.bytes() : Parcel.PLACE_BYTES;
     return latest;

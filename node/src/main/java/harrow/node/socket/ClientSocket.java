@@ -49,6 +49,11 @@ public final class ClientSocket implements Closeable {
     accepting = server.configureBlocking(false).register(selector, SelectionKey.OP_ACCEPT);
   }
 
+  /** What clients are told from now on is true as of this time. */
+  public void beginCycle(long nowUs) {
+    budget.beginCycle(nowUs);
+  }
+
   public void onReady(long nowUs, SelectionKey key) throws IOException {
     if (key.attachment() instanceof Connection connection) {
       connection.onReady(nowUs);

@@ -39,7 +39,7 @@ final class KeptWriter {
     };
   }
 
-  static void fields(JsonGenerator json, KeptNotice notice) throws IOException {
+  static void fields(JsonGenerator json, KeptNotice notice, long clockMs) throws IOException {
     if (notice.ref() != null) {
       json.writeStringField("ref", notice.ref());
     }
@@ -48,7 +48,7 @@ final class KeptWriter {
         json.writeStringField("id", id.text());
         json.writeNumberField("sent_ms", sentUs / MS);
       }
-      case KeptNotice.Told(PostReader.Message message) -> message(json, message);
+      case KeptNotice.Told(PostReader.Message message) -> message(json, message, clockMs);
       case KeptNotice.Told(PostReader.Gap gap) -> {
         json.writeStringField("reason", "expired");
         strings(json, "devices", gap.authors());
@@ -64,7 +64,7 @@ final class KeptWriter {
   }
 
   /** Continues a message that {@link MessageWriter} has begun as raw text. */
-  static void live(JsonGenerator json, Event.Message message) throws IOException {
+  static void live(JsonGenerator json, Event.Message message, long clockMs) throws IOException {
     LivePost live = LivePost.of(message.payload());
     String author = message.from().substring(0, message.from().lastIndexOf('/'));
     post(
@@ -72,28 +72,34 @@ final class KeptWriter {
         live.id(author),
         live.post(),
         live.post().body().keepS() * SECOND,
+        clockMs,
         name -> json.writeRaw(",\"" + name + "\":"));
   }
 
-  private static void message(JsonGenerator json, PostReader.Message message) throws IOException {
+  private static void message(JsonGenerator json, PostReader.Message message, long clockMs)
+      throws IOException {
     json.writeStringField("from", message.id().author());
     json.writeBooleanField("proved", message.proved());
     json.writeBooleanField("late", message.late());
     json.writeNumberField("received_ms", message.receivedUs() / MS);
     cursor(json, message.cursor());
-    post(json, message.id(), message.post(), message.leftUs(), json::writeFieldName);
+    post(json, message.id(), message.post(), message.leftUs(), clockMs, json::writeFieldName);
   }
 
   private static void post(
-      JsonGenerator json, MessageId id, Post post, long leftUs, StoreWriter.Names names)
+      JsonGenerator json,
+      MessageId id,
+      Post post,
+      long leftUs,
+      long clockMs,
+      StoreWriter.Names names)
       throws IOException {
     Body body = post.body();
     names.write("id");
     json.writeString(id.text());
     names.write("sent_ms");
     json.writeNumber(post.sentUs() / MS);
-    names.write("expires_ms");
-    json.writeNumber(leftUs / MS);
+    StoreWriter.expiry(json, leftUs / MS, clockMs, names);
     if (!body.key().isEmpty()) {
       names.write("key");
       json.writeString(body.key());

@@ -62,7 +62,7 @@ final class MessageWriter {
     line = new LineWriter(out, json);
   }
 
-  void write(Event.Message message) throws IOException {
+  void write(Event.Message message, long clockMs) throws IOException {
     line.raw(pieces(message.group(), message.view()).messageToSeq);
     line.number(message.seq());
     line.raw(FROM);
@@ -70,7 +70,7 @@ final class MessageWriter {
     line.raw(message.proved() ? PROVED : UNPROVED);
     Payload payload = message.payload();
     if (payload.stored()) {
-      stored(message);
+      stored(message, clockMs);
     } else if (payload.text()) {
       line.raw(TEXT);
       line.text(payload.bytes());
@@ -98,12 +98,12 @@ final class MessageWriter {
     end();
   }
 
-  private void stored(Event.Message message) throws IOException {
+  private void stored(Event.Message message, long clockMs) throws IOException {
     line.flush();
     if (LivePost.isIn(message.payload())) {
-      KeptWriter.live(json, message);
+      KeptWriter.live(json, message, clockMs);
     } else {
-      StoreWriter.live(json, message.payload());
+      StoreWriter.live(json, message.payload(), clockMs);
     }
     json.flush();
   }

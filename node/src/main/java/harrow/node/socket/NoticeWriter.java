@@ -30,10 +30,18 @@ public final class NoticeWriter {
   }
 
   public void write(Notice notice) throws IOException {
+    write(notice, 0);
+  }
+
+  /**
+   * The time left of a value or a kept message counts from {@code clockMs}, however late it is
+   * read.
+   */
+  void write(Notice notice, long clockMs) throws IOException {
     switch (notice) {
       case Notice.Hello hello -> hello(hello);
       case Notice.Message message -> {
-        messages.write(message.message());
+        messages.write(message.message(), clockMs);
         return;
       }
       case Notice.Outcome outcome -> {
@@ -56,7 +64,7 @@ public final class NoticeWriter {
       }
       case Notice.FromStore store -> {
         begin(StoreWriter.eventOf(store.notice()), store.group());
-        StoreWriter.fields(json, store.notice());
+        StoreWriter.fields(json, store.notice(), clockMs);
       }
       case Notice.Resigned resigned -> resigned(resigned);
       case Notice.Reloaded reloaded -> reloaded(reloaded);

@@ -56,7 +56,7 @@ final class Outbox {
     for (boolean taken = true; taken && !queue.isEmpty(); ) {
       page.clear();
       for (Parcel parcel : queue) {
-        if (!page.add(parcel.notice)) {
+        if (!page.add(parcel)) {
           break;
         }
       }

@@ -1,6 +1,5 @@
 package harrow.node.socket;
 
-import harrow.node.clients.Notice;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -49,8 +48,8 @@ final class Page {
   }
 
   /** Returns whether there is room for another. */
-  boolean add(Notice notice) throws IOException {
-    writer.write(notice);
+  boolean add(Budget.Parcel parcel) throws IOException {
+    writer.write(parcel.notice, parcel.madeMs);
     starts[++lines] = text.size;
     return lines < MAX_LINES && text.size < FULL_BYTES;
   }

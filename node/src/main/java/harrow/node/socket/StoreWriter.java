@@ -48,15 +48,16 @@ final class StoreWriter {
     };
   }
 
-  static void fields(JsonGenerator json, StoreNotice notice) throws IOException {
+  static void fields(JsonGenerator json, StoreNotice notice, long clockMs) throws IOException {
     switch (notice) {
       case StoreNotice.Stored(String ref, Stamp stamp) -> {
         json.writeStringField("ref", ref);
         json.writeStringField("stamp", stamp.text());
       }
-      case StoreNotice.Value(Replica.Value value) -> value(json, value, json::writeFieldName);
+      case StoreNotice.Value(Replica.Value value) ->
+          value(json, value, clockMs, json::writeFieldName);
       case StoreNotice.Mark _ -> {}
-      case KeptNotice kept -> KeptWriter.fields(json, kept);
+      case KeptNotice kept -> KeptWriter.fields(json, kept, clockMs);
       case StoreNotice.WatchFailed(String reason) -> json.writeStringField("reason", reason);
     }
   }
@@ -65,12 +66,13 @@ final class StoreWriter {
    * Continues a message that {@link MessageWriter} has begun as raw text. The record has been
    * checked.
    */
-  static void live(JsonGenerator json, Payload payload) throws IOException {
+  static void live(JsonGenerator json, Payload payload, long clockMs) throws IOException {
     LiveRecord live = LiveRecord.of(payload);
     String author = Credential.nameIn(live.credential());
     value(
         json,
         new Replica.Value(live.record(), author, live.ageMs(), false),
+        clockMs,
         name -> json.writeRaw(",\"" + name + "\":"));
   }
 
@@ -79,7 +81,7 @@ final class StoreWriter {
     void write(String name) throws IOException;
   }
 
-  private static void value(JsonGenerator json, Replica.Value value, Names names)
+  private static void value(JsonGenerator json, Replica.Value value, long clockMs, Names names)
       throws IOException {
     SignedRecord record = value.record();
     Draft draft = record.draft();
@@ -95,13 +97,20 @@ final class StoreWriter {
     names.write("cleared");
     json.writeBoolean(draft.clear() || record.erased());
     if (draft.expires() && !record.erased()) {
-      names.write("expires_ms");
-      json.writeNumber(Math.max(0, draft.lifetimeS() * 1000 - value.ageMs()));
+      expiry(json, draft.lifetimeS() * 1000 - value.ageMs(), clockMs, names);
     }
     payload(
         json,
         record.erased() ? new Payload(new byte[0], draft.payload().text()) : draft.payload(),
         names);
+  }
+
+  static void expiry(JsonGenerator json, long leftMs, long clockMs, Names names)
+      throws IOException {
+    names.write("expires_ms");
+    json.writeNumber(Math.max(0, leftMs));
+    names.write("clock_ms");
+    json.writeNumber(clockMs);
   }
 
   static void payload(JsonGenerator json, Payload payload, Names names) throws IOException {

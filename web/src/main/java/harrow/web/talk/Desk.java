@@ -13,6 +13,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -65,8 +66,12 @@ public final class Desk implements AutoCloseable {
     state = new NodeState(feed);
     posts = new Posts(feed);
     asker = new Asker(client, thread, this::onStatus, () -> state.become(Health.SILENT));
-    handover = new Handover(client, keep, thread);
+    handover = new Handover(client, keep, thread, InstantSource.system());
     client.onAbsence(absence -> pass(() -> room(absence.group()).onAbsence(absence)));
+    client
+        .store()
+        .listen(
+            live -> pass(() -> room(live.value().group()).onValue(live.message(), live.value())));
     only.forEach(group -> join(room(group)));
   }
 

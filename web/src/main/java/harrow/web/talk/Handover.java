@@ -9,6 +9,8 @@ import harrow.client.Send;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -24,31 +26,57 @@ final class Handover {
   private final Client client;
   private final Duration keep;
   private final Executor thread;
+  private final InstantSource clock;
 
-  Handover(Client client, Duration keep, Executor thread) {
+  Handover(Client client, Duration keep, Executor thread, InstantSource clock) {
+    this.clock = clock;
     this.client = client;
     this.keep = keep;
     this.thread = thread;
   }
 
+  /**
+   * A frozen node would take the line long after its label was written, so it must answer first.
+   */
   void send(Room room, Post post, Typed typed) {
-    Speech speech = new Speech(post.author.name(), typed.urgent(), typed.waitedMin(), typed.text());
     Priority priority = typed.urgent() ? Priority.URGENT : Priority.NORMAL;
-    Send send = Send.of(room.group, speech.payload()).withPriority(priority);
+    Instant taken = clock.instant();
     room.sending.began(post);
-    if (keep.isPositive()) {
-      Lane lane = new Lane(post.author.name(), room.group, priority);
-      inTurn(lane, () -> keep(room, post, send, typed.photo()));
-    } else if (typed.photo().length > 0) {
+    if (!keep.isPositive() && typed.photo().length > 0) {
       room.sending.ended(
           post, new Outcome.Refused("this page keeps nothing, so it sends no photos"));
-    } else {
-      sendPlainly(room, post, send);
+      return;
     }
+    inTurn(
+        new Lane(post.author.name(), room.group, priority),
+        () ->
+            client
+                .checkBelongs(room.group)
+                .handle((_, _) ->
+                    Send.of(room.group, speech(post, typed, taken).payload())
+                        .withPriority(priority))
+                .thenComposeAsync(send -> handOver(room, post, send, typed.photo()), thread));
+  }
+
+  private Speech speech(Post post, Typed typed, Instant taken) {
+    long waitedMin = typed.waitedMin() + Duration.between(taken, clock.instant()).toMinutes();
+    return new Speech(
+        post.author.name(),
+        typed.urgent(),
+        Math.clamp(waitedMin, typed.waitedMin(), Typed.MOST_MINUTES),
+        typed.text());
+  }
+
+  private CompletableFuture<?> handOver(Room room, Post post, Send send, byte[] photo) {
+    if (keep.isPositive()) {
+      return keep(room, post, send, photo);
+    }
+    sendPlainly(room, post, send);
+    return CompletableFuture.completedFuture(post);
   }
 
   /** A line has its place only once it is saved, photo and all, or has gone plainly instead. */
-  private void inTurn(Lane lane, Supplier<CompletableFuture<Saved>> step) {
+  private void inTurn(Lane lane, Supplier<CompletableFuture<?>> step) {
     CompletableFuture<?> done =
         lastInLane
             .getOrDefault(lane, CompletableFuture.completedFuture(lane))

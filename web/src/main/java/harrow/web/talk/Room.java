@@ -6,6 +6,7 @@ import harrow.client.Keeping;
 import harrow.client.KeptEvent;
 import harrow.client.KeptMessage;
 import harrow.client.Status;
+import harrow.client.Value;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -74,6 +75,9 @@ final class Room {
       }
       return;
     }
+    if (!hasBegun) {
+      line.fields.put("fromLog", true);
+    }
     transcript.add(line);
     if (message.from().equals(node)) {
       sending.recogniseKept(line);
@@ -111,6 +115,15 @@ final class Room {
     if (device.equals(node)) {
       sending.recognise(message.payload(), line);
     }
+  }
+
+  void onValue(Event.Message message, Value value) {
+    String text =
+        value.key() + (value.cleared() ? " is cleared" : " = " + Speech.textOf(value.payload()));
+    String key = key(message.view(), message.seq());
+    transcript.add(
+        Entry.line(
+            group, key, message.from().name(), message.proved(), new Speech("", false, 0, text)));
   }
 
   void onForgery(Event.Forgery forgery) {

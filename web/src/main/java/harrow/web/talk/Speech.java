@@ -27,10 +27,14 @@ public record Speech(String person, boolean urgent, int waitedMin, String text) 
 
   private static final Pattern LIKE_A_LABEL = Pattern.compile("(?:\\[] )*+" + LABEL);
 
+  static String textOf(Payload payload) {
+    return Payload.of(payload.bytes()) instanceof Payload.Text(String text)
+        ? text
+        : "(" + payload.bytes().length + " bytes of data)";
+  }
+
   static Speech of(Payload payload) {
-    if (!(Payload.of(payload.bytes()) instanceof Payload.Text(String text))) {
-      return new Speech("", false, 0, "(" + payload.bytes().length + " bytes of data)");
-    }
+    String text = textOf(payload);
     Matcher label = LABEL.matcher(text);
     if (!label.lookingAt()) {
       boolean isEscaped = LIKE_A_LABEL.matcher(text).lookingAt();

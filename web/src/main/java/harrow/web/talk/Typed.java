@@ -17,11 +17,13 @@ public record Typed(
     boolean urgent,
     int waitedMin,
     byte[] photo) {
+  static final int MOST_MINUTES = 999_999_999;
+
   public Typed {
     if (!id.matches("[\\w-]{8,64}")) {
       throw new IllegalArgumentException("an id has 8 to 64 letters, digits and dashes");
     }
-    if (waitedMin < 0 || waitedMin > 999_999_999) {
+    if (waitedMin < 0 || waitedMin > MOST_MINUTES) {
       throw new IllegalArgumentException("waitedMin has at most nine digits, and no sign");
     }
   }

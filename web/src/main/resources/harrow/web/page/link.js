@@ -115,8 +115,7 @@ async function readFeed(model, stay, signal, onHeard) {
   const response = await ask("feed", { run: model.run, after: model.rev }, signal);
   if (response.status === 401) return "denied";
   if (!response.ok || !response.body) return "lost";
-  for await (const line of lines(response.body)) {
-    onHeard();
+  for await (const line of lines(response.body, onHeard)) {
     const item = JSON.parse(line);
     // One that goes on from where the last was current changes nothing.
     if (item.type !== "hello" || item.run !== model.run || model.link !== "live") model.take(item);
@@ -130,12 +129,16 @@ export function pause(ms) {
   return new Promise((resume) => setTimeout(resume, ms));
 }
 
-/** @param {ReadableStream<Uint8Array<ArrayBuffer>>} body */
-async function* lines(body) {
+/**
+ * @param {ReadableStream<Uint8Array<ArrayBuffer>>} body
+ * @param {() => void} onHeard Told of each piece, since one line may take long on a slow link.
+ */
+async function* lines(body, onHeard) {
   const reader = body.pipeThrough(new TextDecoderStream()).getReader();
   let rest = "";
   try {
     for (let read = await reader.read(); !read.done; read = await reader.read()) {
+      onHeard();
       const whole = (rest + read.value).split("\n");
       rest = whole.pop() ?? "";
       yield* whole;

@@ -194,7 +194,7 @@ export class Model {
   #place(entry) {
     const room = this.room(entry.group);
     if (room.put(entry) && entry.type === "line" && !this.isOwn(entry)) {
-      room.unread.add(entry, this.currentAt > 0);
+      room.unread.add(entry, this.currentAt > 0 && !entry.fromLog);
     }
   }
 }

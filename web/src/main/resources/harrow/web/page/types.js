@@ -40,6 +40,7 @@
  * @property {string} text
  * @property {boolean} [forged]
  * @property {boolean} [kept]
+ * @property {boolean} [fromLog] Whether the node held it before the server joined its group.
  * @property {string} [subject] The key under which it replaces its device's earlier line.
  * @property {number} [sentAt] Of a line with a subject, by its author's clock.
  * @property {boolean} [replaced] Added by the page.

@@ -1,0 +1,30 @@
+package harrow.bridge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** What a client is owed when the bridge has been without its node. */
+class NodeRestartTest extends Rig {
+  @Test
+  void qos2DoesNotOvertakeItsClientsEarlierPublication() {
+    say(STORED + "3206 000167 0001 31" + "3406 000167 0002 32");
+    loseTheNode();
+    sent.clear();
+    regainTheNode();
+    assertThat(sent).map(Sent::body).containsExactly("1", "2");
+  }
+
+  @Test
+  void aSessionIsCalledNewUntilItsClientHasShownThatItKnows() {
+    say(STORED + "8206 0001 000167 01" + "e000");
+    loseTheNode();
+    regainTheNode();
+    connect(STORED);
+    channel.close();
+
+    assertThat(connect(STORED)).isEqualTo(ACCEPTED);
+    say("e000");
+    assertThat(connect(STORED)).isEqualTo(RESUMED);
+  }
+}
