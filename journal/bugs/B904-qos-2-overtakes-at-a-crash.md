@@ -8,4 +8,4 @@
 
 **Fix.** Whatever a publication that stays must follow stays too. A client that is dropped meanwhile may send the one of QoS 1 again, as MQTT allows.
 
-**Test.** `NodeRestartTest.qos2DoesNotOvertakeItsClientsEarlierPublication`.
+**Test.** `RestartsTest.qos2DoesNotOvertakeItsClientsEarlierPublication`.

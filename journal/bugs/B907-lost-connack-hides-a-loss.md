@@ -8,4 +8,4 @@
 
 **Fix.** It counts once the client has sent another packet.
 
-**Test.** `NodeRestartTest.aSessionIsCalledNewUntilItsClientHasShownThatItKnows`.
+**Test.** `RestartsTest.aSessionIsCalledNewUntilItsClientHasShownThatItKnows`.

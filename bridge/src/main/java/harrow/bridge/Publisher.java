@@ -7,8 +7,10 @@ import io.netty.handler.codec.mqtt.MqttPublishMessage;
 import io.netty.handler.codec.mqtt.MqttReasonCodes;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.PubAck;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.zip.CRC32;
 
 /** Takes one connection's publications, and answers each once it is confirmed or has failed. */
 final class Publisher {
@@ -59,19 +61,31 @@ final class Publisher {
       var _ = broker.publish(session.clientId, publication, answer);
     } else if (publication.qos() == 1) {
       var _ = route(publication, answer);
-    } else if (session.unreleased.get(packetId) instanceof CompletableFuture<Verdict> first) {
-      // A second copy gets the answer of the first (MQTT-4.3.3-10).
-      broker.outbox(session.clientId).add(publication, first, answer);
     } else {
-      CompletableFuture<Verdict> verdict = route(publication, answer);
-      session.unreleased.put(packetId, verdict);
-      var _ =
-          verdict.thenAccept(given -> {
-            if (!given.succeeded()) {
-              session.unreleased.remove(packetId, verdict);
-            }
-          });
+      acceptOnce(publication, packetId, answer);
     }
+  }
+
+  /** A client that has forgotten its session may use an open packet id for something else. */
+  private void acceptOnce(Publication publication, int packetId, Consumer<Verdict> answer) {
+    CRC32 body = new CRC32();
+    body.update(publication.body());
+    int content = Objects.hash(publication.topic(), body.getValue());
+    if (session.unreleased.get(packetId) instanceof Session.Unreleased first
+        && first.content() == content) {
+      // A second copy gets the answer of the first (MQTT-4.3.3-10).
+      broker.outbox(session.clientId).add(publication, first.verdict(), answer);
+      return;
+    }
+    var open = new Session.Unreleased(content, route(publication, answer));
+    session.unreleased.put(packetId, open);
+    var _ =
+        open.verdict()
+            .thenAccept(given -> {
+              if (!given.succeeded()) {
+                session.unreleased.remove(packetId, open);
+              }
+            });
   }
 
   private CompletableFuture<Verdict> route(Publication publication, Consumer<Verdict> answer) {

@@ -12,6 +12,9 @@ import java.util.function.Function;
 
 /** What MQTT keeps of a client, and may keep between its connections (5.0 section 4.1). */
 final class Session {
+  /** A publication of QoS 2, known by a hash of its topic and its body. */
+  record Unreleased(int content, CompletableFuture<Verdict> verdict) {}
+
   final String clientId;
   final Subscriptions subscriptions = new Subscriptions();
   final Inbox inbox;
@@ -22,7 +25,7 @@ final class Session {
   final String origin;
 
   /** Its QoS 2 publications that it has not released, by their packet ids. */
-  final Map<Integer, CompletableFuture<Verdict>> unreleased = new HashMap<>();
+  final Map<Integer, Unreleased> unreleased = new HashMap<>();
 
   final Postponed postponed = new Postponed();
 

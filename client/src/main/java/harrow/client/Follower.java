@@ -28,12 +28,15 @@ final class Follower {
    */
   private static final int MAX_AHEAD_CHARS = 64 << 10;
 
-  private static final Comparator<KeptMessage> AS_SENT =
-      Comparator.comparing(KeptMessage::sent)
-          .thenComparing(message -> KeptIds.Id.of(message.id()).number())
-          .thenComparing(KeptMessage::id);
+  /** Where a message stands among its author's. */
+  private record Place(String author, long order, String id) {}
 
-  private record Held(KeptMessage message, long sinceNanos, long bytes) {
+  private static final Comparator<Place> AS_SENT =
+      Comparator.comparingLong(Place::order)
+          .thenComparing(place -> KeptIds.Id.of(place.id()).number())
+          .thenComparing(Place::id);
+
+  private record Held(KeptMessage message, Place place, long sinceNanos, long bytes) {
     Duration left() {
       Duration left = message.expiresIn().minusNanos(System.nanoTime() - sinceNanos);
       return left.isNegative() ? Duration.ZERO : left;
@@ -46,8 +49,8 @@ final class Follower {
   private final SequencedMap<String, Held> held = new LinkedHashMap<>();
 
   /** Those of them that the disk may not have, until the node has said. */
-  private final NavigableMap<KeptMessage, Held> doubted =
-      new TreeMap<>(Comparator.comparing(KeptMessage::from).thenComparing(AS_SENT));
+  private final NavigableMap<Place, Held> doubted =
+      new TreeMap<>(Comparator.comparing(Place::author).thenComparing(AS_SENT));
 
   private final KeptIds told;
 
@@ -87,13 +90,18 @@ final class Follower {
     ended = true;
   }
 
-  void onLive(KeptMessage message) {
+  void onLive(KeptMessage message, long order) {
     String id = message.id();
     if (told.contains(id) || (held.containsKey(id) && !message.proved())) {
       return;
     }
     drop(id);
-    Held copy = new Held(message, System.nanoTime(), 512L + message.payload().bytes().length);
+    Held copy =
+        new Held(
+            message,
+            new Place(message.from(), order, id),
+            System.nanoTime(),
+            512L + message.payload().bytes().length);
     held.put(id, copy);
     heldBytes += copy.bytes;
     while (heldBytes > MAX_HELD_BYTES) {
@@ -120,13 +128,14 @@ final class Follower {
       String feed = KeptIds.Id.of(Wire.text(answer, "id")).feed();
       release(copy -> KeptIds.Id.of(copy.message.id()).feed().equals(feed));
     } else {
-      KeptWire.event(answer).ifPresent(this::on);
+      KeptWire.event(answer).ifPresent(event -> on(event, KeptWire.order(answer)));
     }
   }
 
-  private void on(KeptEvent event) {
+  private void on(KeptEvent event, long order) {
     switch (event) {
-      case KeptEvent.Arrived(KeptMessage message, String cursor) -> onStored(message, cursor);
+      case KeptEvent.Arrived(KeptMessage message, String cursor) ->
+          onStored(message, order, cursor);
       case KeptEvent.Expired(String _, List<String> authors, String cursor) -> {
         doubt(copy -> authors.contains(copy.message.from()));
         listener.accept(new KeptEvent.Expired(group, authors, moveTo(cursor)));
@@ -146,19 +155,23 @@ final class Follower {
     }
   }
 
-  private void onStored(KeptMessage message, String cursor) {
+  private void onStored(KeptMessage message, long order, String cursor) {
     drop(message.id());
     if (message.key().isPresent()) {
       held.values().stream()
+          .filter(old -> old.place.order <= order)
           .map(Held::message)
           .filter(old -> old.key().equals(message.key()) && old.from().equals(message.from()))
-          .filter(old -> !old.sent().isAfter(message.sent()))
           .toList()
           .forEach(replaced -> drop(replaced.id()));
     }
     // The disk has passed its author's earlier ones, so they must come now or be out of order.
     List<Held> passed =
-        doubted.headMap(message, false).reversed().values().stream()
+        doubted
+            .headMap(new Place(message.from(), order, message.id()), false)
+            .reversed()
+            .values()
+            .stream()
             .takeWhile(copy -> copy.message.from().equals(message.from()))
             .toList();
     passed.reversed().forEach(this::release);
@@ -174,7 +187,7 @@ final class Follower {
   private void askAfterOrphans() {
     if (upToDate) {
       doubt(copy ->
-          doubted.containsKey(copy.message)
+          doubted.containsKey(copy.place)
               || (copy.message.proved() && !present.contains(copy.message.from())));
     }
   }
@@ -182,7 +195,7 @@ final class Follower {
   /** While the disk has a backlog to tell, a copy that was released would overtake that. */
   private void doubt(Predicate<Held> doubtful) {
     for (Held copy : inOrder(doubtful)) {
-      doubted.put(copy.message, copy);
+      doubted.put(copy.place, copy);
       if (upToDate) {
         unlessOnDisk.accept(copy.message.id(), () -> release(copy));
       }
@@ -192,7 +205,7 @@ final class Follower {
   private List<Held> inOrder(Predicate<Held> wanted) {
     return held.values().stream()
         .filter(wanted)
-        .sorted(Comparator.comparing(Held::message, AS_SENT))
+        .sorted(Comparator.comparing(Held::place, AS_SENT))
         .toList();
   }
 
@@ -217,7 +230,7 @@ final class Follower {
   private void drop(String id) {
     if (held.remove(id) instanceof Held copy) {
       heldBytes -= copy.bytes;
-      doubted.remove(copy.message);
+      doubted.remove(copy.place);
     }
   }
 

@@ -39,6 +39,7 @@ public final class Keeping {
   private final Supplier<Session> session;
   private final Sender sender;
   private final Consumer<Runnable> callbacks;
+  private final Replacements replacements = new Replacements();
   private final Handling handling = new Handling();
   private final FileTransfers files = new FileTransfers(this);
   private final AtomicLong lastRef = new AtomicLong();
@@ -142,7 +143,9 @@ public final class Keeping {
         subscribe(
             follower::request,
             answer -> {
-              follower.onAnswer(answer);
+              if (!replacements.isOutdated(answer)) {
+                follower.onAnswer(answer);
+              }
               return KeptWire.failure(answer).isEmpty();
             });
     var _ =
@@ -301,21 +304,26 @@ public final class Keeping {
     KeptMessage message = KeptWire.message(json);
     List<Follower> following = followersOf(delivery.group());
     KeptConsumer consumer = consumers.get(delivery.group());
+    if (replacements.isOutdated(json)) {
+      return true;
+    }
     if (consumer != null) {
       consumer.tell(new KeptEvent.Live(delivery, message));
     }
-    following.forEach(follower -> follower.onLive(message));
+    following.forEach(follower -> follower.onLive(message, KeptWire.order(json)));
     return consumer != null || !following.isEmpty();
   }
 
   /** Takes an event that answers no request. */
   void take(JsonNode json) {
-    if (consumers.get(Wire.text(json, "group")) instanceof KeptConsumer consumer) {
+    if (consumers.get(Wire.text(json, "group")) instanceof KeptConsumer consumer
+        && !replacements.isOutdated(json)) {
       consumer.take(json);
     }
   }
 
   void onView(Event.View view) {
+    replacements.onView(view.group());
     followersOf(view.group()).forEach(follower -> follower.onView(view));
   }
 

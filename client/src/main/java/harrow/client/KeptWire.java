@@ -45,6 +45,11 @@ final class KeptWire {
     return Instant.ofEpochMilli(json.path("sent_ms").asLong());
   }
 
+  /** Its place in its author's order. An earlier build gives only the wall clock. */
+  static long order(JsonNode json) {
+    return json.path("order").asLong(1000 * json.path("sent_ms").asLong());
+  }
+
   static KeptFile file(JsonNode json) {
     return new KeptFile(
         Wire.text(json, "name"), json.path("bytes").asLong(), Wire.text(json, "sha256"));

@@ -244,6 +244,26 @@ class KeepingTest {
     assertThatThrownBy(watch.ended()::get).hasMessageContaining("it has expired");
   }
 
+  @Test
+  void aKeyedMessageThatItsReplacementHasOvertakenIsNotTold() throws Exception {
+    client.keeping().listen("g", events::add);
+    say("{'group':'g','key':'k','order':2," + fields("message", 2) + "}");
+    say("{'group':'g','key':'k','order':1," + fields("message", 1) + "}");
+    say("{'group':'g','key':'other','order':0," + fields("message", 3) + "}");
+
+    assertThat(told()).containsExactly("b.f.2", "b.f.3");
+  }
+
+  @Test
+  void liveCopiesKeepTheirAuthorsOrderThoughItsClockWasSetBack() throws Exception {
+    var _ = follow("");
+    say("{'group':'g','sent_ms':9000,'order':1," + fields("message", 1) + "}");
+    say("{'group':'g','sent_ms':1000,'order':2," + fields("message", 2) + "}");
+    answer("'event':'keeping_failed'");
+
+    assertThat(told()).containsExactly("b.f.1", "b.f.2");
+  }
+
   private Subscription follow(String after) throws IOException {
     Subscription subscription = client.keeping().follow("g", after, events::add);
     followRef = request().path("ref").asText();

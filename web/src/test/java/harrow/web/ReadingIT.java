@@ -29,11 +29,12 @@ class ReadingIT extends AtAScriptedNode {
     phone.row("read");
     phone.press("medics");
     killTheServer();
+    node.held =
+        "'id':'ben.1','from':'ben','proved':true,'text':'read','received_ms':1000,'cursor':'1'";
     startTheServer(Duration.ZERO);
     phone.reload();
     phone.headline("You are not in medics");
     Await.until("the second follow", node.follows::get, count -> count == 2);
-    node.log("ben.1", "ben", "'text':'read','sent_ms':1000");
     node.log("ben.2", "ben", "'text':'[urgent] new','sent_ms':2000");
     phone.shows("#groups .count", "1 urgent");
 
@@ -91,7 +92,7 @@ class ReadingIT extends AtAScriptedNode {
   @Test
   void aKeyedLineShowsItsKeyAndIsOwedToNobodyOnceReplaced() throws Exception {
     node.receipts = "'stored':['ana'],'waiting':['ben'],";
-    node.log("ana.1", "ana", "'key':'north-bridge','text':'open'");
+    node.log("ana.1", "ana", "'key':'north-bridge','text':'open','sent_ms':9000000");
     phone.row("open", "Still owed to ben");
     node.receipts = "";
     node.log("ana.2", "ana", "'key':'north-bridge','text':'closed'");

@@ -30,6 +30,9 @@ final class ScriptedNode implements AutoCloseable {
   /** The fields of the one message in its log. */
   volatile String logged = "";
 
+  /** The fields of a line that is on the disk when a follower comes. */
+  volatile String held = "";
+
   /**
    * The fields of every answer about receipts, each with its comma. Without any, it is not held.
    */
@@ -87,6 +90,9 @@ final class ScriptedNode implements AutoCloseable {
       case "send", "upload" -> sends.add(request);
       case "follow" -> {
         following = request.get("ref");
+        if (!held.isEmpty()) {
+          tellFollower("logged", held);
+        }
         tellFollower("log_end", "'cursor':'1'");
         follows.incrementAndGet();
       }

@@ -71,7 +71,8 @@ final class KeptWriter {
         json,
         live.id(author),
         live.post(),
-        live.post().body().keepS() * SECOND,
+        live.post().body().keepS() * SECOND
+            - Math.max(0, clockMs - message.dateMs().orElse(clockMs)) * MS,
         clockMs,
         name -> json.writeRaw(",\"" + name + "\":"));
   }
@@ -99,6 +100,8 @@ final class KeptWriter {
     json.writeString(id.text());
     names.write("sent_ms");
     json.writeNumber(post.sentUs() / MS);
+    names.write("order");
+    json.writeNumber(post.timeUs());
     StoreWriter.expiry(json, leftUs / MS, clockMs, names);
     if (!body.key().isEmpty()) {
       names.write("key");

@@ -43,10 +43,7 @@ final class Entry implements Item {
     if (message.late()) {
       line.fields.put("lateFrom", message.sent().toEpochMilli());
     }
-    message
-        .key()
-        .ifPresent(subject ->
-            line.fields.put("subject", subject).put("sentAt", message.sent().toEpochMilli()));
+    message.key().ifPresent(subject -> line.fields.put("subject", subject));
     message
         .file()
         .ifPresent(file ->

@@ -59,8 +59,8 @@ export class Room {
     if (line.subject === undefined) return;
     const rival = this.byKey.get(this.#latest.get(topic(line)) ?? "");
     if (rival?.type === "line" && rival !== line) {
-      const lead = (rival.sentAt ?? 0) - (line.sentAt ?? 0) || rival.n - line.n;
-      const older = lead > 0 ? line : rival;
+      // The server is told no line after its replacement.
+      const older = rival.run === line.run && rival.n > line.n ? line : rival;
       older.replaced = true;
       older.version += " replaced";
     }

@@ -4,14 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
-/** What a client is owed when the bridge has been without its node. */
-class NodeRestartTest extends Rig {
+/** What a client is owed when it, or the node, has been restarted. */
+class RestartsTest extends Rig {
   @Test
   void qos2DoesNotOvertakeItsClientsEarlierPublication() {
     say(STORED + "3206 000167 0001 31" + "3406 000167 0002 32");
     loseTheNode();
     sent.clear();
     regainTheNode();
+    assertThat(sent).map(Sent::body).containsExactly("1", "2");
+  }
+
+  @Test
+  void anOpenPacketIdThatIsUsedForSomethingElseIsNoSecondCopy() {
+    say(STORED + "3406 000167 0001 31");
+    channel.close();
+    connect(STORED + "3406 000167 0001 32");
     assertThat(sent).map(Sent::body).containsExactly("1", "2");
   }
 

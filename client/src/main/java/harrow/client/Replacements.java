@@ -1,0 +1,43 @@
+package harrow.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+
+/** Knows a keyed message that comes after its replacement. Only the listener's thread uses it. */
+final class Replacements {
+  /** Overflow forgets the key that has been quiet for longest. */
+  private static final int MAX_KEYS = 4096;
+
+  private record Slot(String group, String author, String key) {}
+
+  private final SequencedMap<Slot, Long> latest = new LinkedHashMap<>();
+
+  /** Takes any event. An unproved message may be forged, and so replaces nothing. */
+  boolean isOutdated(JsonNode event) {
+    if (!event.has("key") || !event.has("order")) {
+      return false;
+    }
+    Slot slot =
+        new Slot(
+            Wire.text(event, "group"),
+            Member.parse(Wire.text(event, "from")).name(),
+            Wire.text(event, "key"));
+    long order = KeptWire.order(event);
+    if (order < latest.getOrDefault(slot, order)) {
+      return true;
+    }
+    if (event.path("proved").asBoolean()) {
+      latest.putLast(slot, order);
+      if (latest.size() > MAX_KEYS) {
+        latest.pollFirstEntry();
+      }
+    }
+    return false;
+  }
+
+  /** No live message is overtaken by one of a later view, and an author may have been reissued. */
+  void onView(String group) {
+    latest.keySet().removeIf(slot -> slot.group.equals(group));
+  }
+}
