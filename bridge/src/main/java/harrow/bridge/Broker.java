@@ -68,6 +68,10 @@ final class Broker {
     onIdle(clientId);
   }
 
+  boolean isConnected(String clientId) {
+    return connections.containsKey(clientId);
+  }
+
   Outbox outbox(String clientId) {
     return outboxes.computeIfAbsent(clientId, _ -> new Outbox(spare, () -> onIdle(clientId)));
   }
@@ -104,13 +108,12 @@ final class Broker {
     return await(clientId, publication, route(clientId, publication, false), answer);
   }
 
-  void publish(LastWill will) {
-    var _ =
-        await(
-            will.clientId(),
-            will.publication(),
-            route(will.clientId(), will.publication(), true),
-            _ -> {});
+  CompletableFuture<Verdict> publish(LastWill will) {
+    return await(
+        will.clientId(),
+        will.publication(),
+        route(will.clientId(), will.publication(), true),
+        _ -> {});
   }
 
   private CompletableFuture<Verdict> await(

@@ -165,7 +165,7 @@ final class NodeGroups implements Groups {
 
   @Override
   public CompletableFuture<Optional<String>> claim(String group, String name, Will will) {
-    return answer(client -> client.store().claim(group, name, will));
+    return answer(client -> client.store().claimEvenUnsaved(group, name, will));
   }
 
   @Override

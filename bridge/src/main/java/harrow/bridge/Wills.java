@@ -13,6 +13,8 @@ import java.util.concurrent.CompletableFuture;
  * node has no room for, or that must take its place between two connections of its client.
  */
 final class Wills {
+  private static final long RETRY_MS = 5000;
+
   private record Due(LastWill will, long atMs) {}
 
   private final Broker broker;
@@ -94,8 +96,17 @@ final class Wills {
         && !broker.hasUnanswered(clientId)) {
       due.remove(clientId);
       if (!release(will, true)) {
-        broker.publish(will);
+        var _ = broker.publish(will).thenAccept(verdict -> retryIfRefused(will, verdict));
       }
+    }
+  }
+
+  /** A disk that could not take it may refuse its value too, and the node may be away. */
+  private void retryIfRefused(LastWill will, Verdict verdict) {
+    if (!verdict.succeeded()
+        && !broker.isConnected(will.clientId())
+        && broker.groups().contains(will.publication().group())) {
+      due.putIfAbsent(will.clientId(), new Due(will, broker.nowMs() + RETRY_MS));
     }
   }
 
@@ -104,7 +115,7 @@ final class Wills {
     if (due.remove(clientId) instanceof Due(LastWill will, long atMs)) {
       discard(will);
       if (atMs <= broker.nowMs()) {
-        broker.publish(will);
+        var _ = broker.publish(will);
       }
     }
   }

@@ -2,6 +2,7 @@ package harrow.bridge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harrow.client.Outcome;
 import harrow.client.Payload;
 import harrow.client.Will;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -109,6 +110,18 @@ class WillsTest extends Rig {
     channel.close();
     assertThat(requests).containsExactly("w");
     assertThat(log.getFirst()).contains("a's will", "the disk is full");
+  }
+
+  @Test
+  void andTriesAgainIfThatIsRefusedToo() {
+    claimed = CompletableFuture.completedFuture(Optional.of("the disk is read-only"));
+    say(WITH_WILL);
+    channel.close();
+    sent.getLast().outcome().complete(new Outcome.Refused("the disk is read-only"));
+    pass(5000);
+    confirmAll();
+    pass(5000);
+    assertThat(requests).containsExactly("w", "w");
   }
 
   @Test

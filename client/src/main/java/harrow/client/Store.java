@@ -46,6 +46,15 @@ public final class Store {
     return session.get().store(group, StoreWire.claim(group, name, will)).thenApply(Stored::stamp);
   }
 
+  /**
+   * Claims like {@link #claim(String, String, Will)}, but a node whose disk is full holds the will
+   * in memory until it has room. A crash of the node before that loses it.
+   */
+  public CompletableFuture<Stamp> claimEvenUnsaved(String group, String name, Will will) {
+    var request = StoreWire.claim(group, name, Optional.of(will)).put("even_unsaved", true);
+    return session.get().store(group, request).thenApply(Stored::stamp);
+  }
+
   /** Ends a claim, and has its will fired or discarded. The future gives the claim's stamp. */
   public CompletableFuture<Stamp> release(String group, String name, boolean fire) {
     return session

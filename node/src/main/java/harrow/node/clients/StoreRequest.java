@@ -31,8 +31,13 @@ public sealed interface StoreRequest
 
   record Watch(String group) implements StoreRequest {}
 
-  record Claim(String group, String ref, String name, @Nullable Will will)
-      implements StoreRequest {}
+  /** With {@code evenUnsaved}, the node holds it in memory for as long as its disk is full. */
+  record Claim(String group, String ref, String name, @Nullable Will will, boolean evenUnsaved)
+      implements StoreRequest {
+    public Claim(String group, String ref, String name, @Nullable Will will) {
+      this(group, ref, name, will, false);
+    }
+  }
 
   record Release(String group, String ref, String name, boolean fire) implements StoreRequest {}
 }

@@ -134,7 +134,11 @@ final class Wills implements Outlet {
     renewUs = Math.min(renewUs, desk.nowUs() + Claims.RENEWAL_US);
     write(
         claims -> claims.claim(claim.id, request.name(), will),
-        answer -> {
+        result -> {
+          Store.Answer<Stamp> answer =
+              request.evenUnsaved() && result.value() != null
+                  ? new Store.Answer<>(result.value(), null, false)
+                  : result;
           if (answer.reason() != null || claim.withdrawn) {
             end(claim, false);
             if ((answer.inDoubt() || answer.reason() == null)

@@ -64,6 +64,7 @@ public final class RequestParser {
           "stamp",
           "name",
           "fire",
+          "even_unsaved",
           "address",
           "groups",
           "keep_s",

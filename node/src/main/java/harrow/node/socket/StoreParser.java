@@ -41,7 +41,7 @@ record StoreParser(RequestParser line) {
             ? ""
             : line.label("key", Draft.MAX_KEY_BYTES);
     Will will = hasPayload() || !key.isEmpty() ? new Will(draft(key, name), line.priority()) : null;
-    return new StoreRequest.Claim(line.group(), ref, name, will);
+    return new StoreRequest.Claim(line.group(), ref, name, will, line.flag("even_unsaved"));
   }
 
   StoreRequest release() {

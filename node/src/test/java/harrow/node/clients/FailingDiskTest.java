@@ -109,6 +109,20 @@ class FailingDiskTest {
   }
 
   @Test
+  void aClaimThatMayBeUnsavedHasItsWillFiredAndLaterStored() {
+    store.fault = Fault.FULL;
+    ask(
+        witness,
+        new StoreRequest.Claim(
+            GROUP, "r", "truck", new Will(draft("lost"), Priority.NORMAL), true));
+    witness.leave();
+    pair.runFor(SECOND);
+
+    recover();
+    assertThat(stored()).containsExactly("lost");
+  }
+
+  @Test
   void aReleaseThatTheDiskHasYetToTakeIsNotCalledRefused() {
     store.fault = Fault.FULL;
     ask(owner, new StoreRequest.Release(GROUP, "r", "truck", false));
