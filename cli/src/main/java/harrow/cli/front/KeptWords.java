@@ -48,7 +48,11 @@ public final class KeptWords {
 
   /** A warning, and a space after it, for a message that may no longer be true. */
   public static String lateness(KeptMessage message) {
-    return message.late() ? Ink.WARN.on("(late, sent " + time(message.sent()) + ")") + " " : "";
+    boolean expired = message.expiresIn().isZero();
+    return message.late() || expired
+        ? Ink.WARN.on("(%s, sent %s)".formatted(expired ? "expired" : "late", time(message.sent())))
+            + " "
+        : "";
   }
 
   /** What a person must be told of an event that is no message. */

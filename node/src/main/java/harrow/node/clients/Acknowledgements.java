@@ -27,6 +27,7 @@ final class Acknowledgements {
 
   private boolean writing;
   private boolean triedAtStop;
+  private boolean hasQueuedRest;
   private long retryUs;
 
   Acknowledgements(StoreDesk desk, String group) {
@@ -49,6 +50,14 @@ final class Acknowledgements {
 
   /** Does what is due, and returns when more will be. */
   long advance(long nowUs) {
+    if (writing && desk.isStopping() && !hasQueuedRest) {
+      // The node may be gone before it hears of the open write.
+      hasQueuedRest = true;
+      for (String consumer : waiting.keySet()) {
+        Had had = unsaved(consumer);
+        desk.jobs.tell(group, replica -> Unread.acknowledge(replica.kept(), consumer, had));
+      }
+    }
     if (writing || isIdle()) {
       return NEVER;
     }

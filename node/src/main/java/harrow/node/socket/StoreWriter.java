@@ -13,6 +13,7 @@ import harrow.protocol.store.LiveRecord;
 import harrow.protocol.store.Replica;
 import harrow.protocol.store.SignedRecord;
 import harrow.protocol.store.Stamp;
+import harrow.protocol.store.StandIn;
 import java.io.IOException;
 import java.util.Base64;
 import java.util.List;
@@ -96,6 +97,10 @@ final class StoreWriter {
     json.writeString(value.author());
     names.write("cleared");
     json.writeBoolean(draft.clear() || record.erased());
+    if (StandIn.of(record.content()) instanceof StandIn standIn && !standIn.isRestored()) {
+      names.write("revoked");
+      json.writeString(standIn.device());
+    }
     if (draft.expires() && !record.erased()) {
       expiry(json, draft.lifetimeS() * 1000 - value.ageMs(), clockMs, names);
     }

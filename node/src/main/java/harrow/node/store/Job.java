@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One piece of work for the store, and what is to be done with its answer. */
@@ -21,6 +22,7 @@ public final class Job<T> implements Store.Ticket {
   /** Whichever comes first takes it: the store's thread, or a cancellation. */
   private final AtomicBoolean taken = new AtomicBoolean();
 
+  private LongSupplier waitedUs = () -> 0;
   private @Nullable T value;
   private @Nullable String refusal;
 
@@ -28,6 +30,13 @@ public final class Job<T> implements Store.Ticket {
     this.writes = writes;
     this.work = work;
     this.done = done;
+  }
+
+  /** Counts its wait from now, on a clock that any thread may read. */
+  Job<T> timedBy(LongSupplier clockUs) {
+    long queuedUs = clockUs.getAsLong();
+    waitedUs = () -> clockUs.getAsLong() - queuedUs;
+    return this;
   }
 
   @Override
@@ -70,6 +79,7 @@ public final class Job<T> implements Store.Ticket {
       return;
     }
     try {
+      replicas.afterWaiting(waitedUs.getAsLong());
       value = work.apply(replicas);
     } catch (Refusal e) {
       refusal = e.getMessage();

@@ -104,7 +104,7 @@ public final class StoreThread implements Store, AutoCloseable {
     if (closed) {
       return;
     }
-    jobs.add(job);
+    jobs.add(job.timedBy(() -> System.nanoTime() / 1000));
     if (thread == null) {
       thread = Thread.ofPlatform().name("store").daemon().start(this::serve);
     }

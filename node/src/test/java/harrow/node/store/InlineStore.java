@@ -111,7 +111,7 @@ public final class InlineStore implements Store, AutoCloseable {
 
   @Override
   public <T> Ticket write(Function<Replicas, T> work, Consumer<Answer<T>> done) {
-    jobs.add(new Job<>(true, work, done));
+    jobs.add(new Job<>(true, work, done).timedBy(storage::nowUs));
     return jobs.getLast();
   }
 

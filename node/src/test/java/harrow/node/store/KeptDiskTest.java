@@ -58,7 +58,7 @@ class KeptDiskTest extends KeptCamp {
     restart(ana);
     MessageId third = send(ana, "three").id("ana");
     camp.settle();
-    camp.link(ana, bo);
+    camp.link(ana, bo, cy);
     camp.settle();
 
     assertThat(List.of(first, second, third)).doesNotHaveDuplicates();
@@ -102,7 +102,7 @@ class KeptDiskTest extends KeptCamp {
     ana.kill();
     Files.delete(ana.file());
     restart(ana);
-    camp.link(ana, bo);
+    camp.link(ana, bo, cy);
     camp.settle();
 
     assertThat(told(ana)).containsExactlyInAnyOrder("mine", "yours");

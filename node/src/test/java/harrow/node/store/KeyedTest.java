@@ -126,4 +126,50 @@ class KeyedTest extends KeptCamp {
     camp.link(ana, bo);
     camp.settle();
   }
+
+  @Test
+  void aKeptSendInASplitDoesNotMoveTheGroupsClock() {
+    camp.link(ana, bo);
+    camp.settle();
+    camp.cut(ana, bo);
+    ana.wallErrorUs = 600 * SECOND;
+    send(ana, "order");
+    long earlierUs = ana.put("k", "earlier").record().stamp().timeUs();
+    camp.nowUs += 10 * SECOND;
+    assertThat(bo.put("k", "later").record().stamp().timeUs())
+        .as("the later stamp")
+        .isGreaterThan(earlierUs);
+  }
+
+  @Test
+  void aReplacementByALaterCredentialOfItsAuthorStands() {
+    deliver(ana, send(ana, "go", HOUR_S, KEY), bo);
+    ana.kill();
+    var _ = camp.ca.appoint(List.of("ana"), List.of(Camp.GROUP), camp.entropy);
+    Node again = camp.node("ana");
+    meet(List.of(again, bo, cy), List.of());
+    camp.link(again, bo);
+    camp.settle();
+    camp.cut(again, bo);
+    send(again, "cancel", 3, KEY);
+    camp.settle();
+    camp.link(again, bo);
+    camp.settle();
+    assertThat(held(bo)).isEmpty();
+  }
+
+  @Test
+  void readingPastARevokedAuthorsTombstoneWritesNothing() {
+    send(cy, "old", HOUR_S, KEY);
+    send(cy, "new", 60, KEY);
+    camp.link(cy, ana, bo);
+    camp.settle();
+    revoke(cy, ana);
+    boolean wrote =
+        ana.with(replica -> {
+          assertThat(words(replica.kept().reader().after(null, Long.MAX_VALUE))).contains("new");
+          return ana.storage.database.isWriting();
+        });
+    assertThat(wrote).isFalse();
+  }
 }

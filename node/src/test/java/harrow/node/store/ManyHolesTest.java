@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harrow.node.store.Camp.Node;
 import harrow.protocol.kept.LivePost;
 import harrow.protocol.kept.MessageId;
+import harrow.protocol.store.Had;
 import harrow.protocol.store.PostReader;
+import harrow.protocol.store.Unread;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -85,5 +87,18 @@ class ManyHolesTest extends KeptCamp {
     camp.settle();
     assertThat(tally(ana, first).stored()).containsExactly("ana", "bo");
     assertThat(ana.summary.soleHolder()).isFalse();
+  }
+
+  @Test
+  void aConsumerMayHaveAcknowledgedEveryOtherMessage() {
+    Had had = new Had();
+    ana.tell(replica -> {
+      for (int i = 0; i < 2100; i++) {
+        had.add(send(ana, replica, "handled", HOUR_S, "").id("ana"));
+        send(ana, replica, "open", HOUR_S, "");
+      }
+    });
+    ana.tell(replica -> Unread.acknowledge(replica.kept(), "", had));
+    assertThat(unread(ana)).hasSize(2100);
   }
 }

@@ -1,6 +1,7 @@
 package harrow.node.store;
 
 import static harrow.protocol.station.Agenda.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.node.store.Camp.Node;
@@ -165,5 +166,73 @@ class RevokedAuthorTest {
     camp.settle();
 
     assertThat(List.of(hq.values(), post.values())).containsOnly(Map.of("road", "post"));
+  }
+
+  @Test
+  void whatAThiefOverwroteIsToldToEveryMemberWithItsClearing() {
+    Node hq = camp.node("hq");
+    Node convoy = camp.node("convoy");
+    Node thief = camp.node("thief");
+    hq.put("road", "closed");
+    hq.put(Camp.expiring("ford", "low", 100));
+    camp.link(hq, thief, convoy);
+    camp.settle();
+    thief.put("road", "open");
+    thief.put(Camp.clearing("ford"));
+    camp.settle();
+    hq.kill();
+    revoke(thief, convoy);
+    camp.settle();
+    hq.reboot();
+    revoke(thief, hq);
+    camp.link(hq, convoy);
+    camp.settle();
+
+    assertThat(List.of(hq.values(), convoy.values())).containsOnly(Map.of());
+    assertThat(List.of(carried(hq), carried(convoy))).containsOnly(List.of("closed", "low"));
+    camp.runFor(100 * SECOND);
+    assertThat(carried(convoy)).containsExactly("closed");
+    camp.takeTraffic();
+    camp.settle();
+    assertThat(camp.takeTraffic()).isZero();
+  }
+
+  private static List<String> carried(Node node) {
+    return node.page().values().stream()
+        .filter(value -> !value.dropped() && !value.record().erased())
+        .map(value -> new String(value.record().draft().payload().bytes(), UTF_8))
+        .sorted()
+        .toList();
+  }
+
+  @Test
+  void anOlderValueDoesNotReturnPastOneThatAThiefOverwrote() {
+    Node hq = camp.node("hq");
+    Node post = camp.node("post");
+    Node convoy = camp.node("convoy");
+    Node thief = camp.node("thief");
+    revoke(thief, hq);
+    thief.start();
+    hq.put("ford", "open");
+    camp.link(post, convoy, thief);
+    camp.settle();
+    post.put("ford", "closed");
+    camp.settle();
+    thief.put("ford", "still closed");
+    camp.settle();
+    post.kill();
+    revoke(thief, convoy);
+    camp.link(convoy, hq);
+    camp.settle();
+    assertThat(List.of(hq.values(), convoy.values()))
+        .as("with its author away")
+        .containsOnly(Map.of());
+
+    post.start();
+    revoke(thief, post);
+    camp.link(post, hq);
+    camp.settle();
+    assertThat(List.of(hq.values(), convoy.values(), post.values()))
+        .containsOnly(Map.of("ford", "closed"));
   }
 }

@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import harrow.node.store.Camp.Node;
 import harrow.protocol.store.LiveRecord;
 import harrow.protocol.store.Stamp;
-import harrow.testing.OpenBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -152,7 +151,6 @@ class StampsTest {
   }
 
   @Test
-  @OpenBug(id = "B430", failsWith = "earlier")
   void norIfTheMachineWasOffForLongerThanThatClockWasFast() {
     comeBackAfterAFastClock(7200);
   }

@@ -45,6 +45,11 @@ public record Post(
     return new Post(seq, timeUs, previousUs, sentUs, body, link, author.sign(LABEL, hash(feed)));
   }
 
+  /** An unsigned copy with another place in its author's order. */
+  public Post at(long itsTimeUs, long itsPreviousUs, Digest itsLink) {
+    return new Post(seq, itsTimeUs, itsPreviousUs, sentUs, body, itsLink, new byte[0]);
+  }
+
   public boolean isSigned() {
     return signature.length > 0;
   }

@@ -131,6 +131,9 @@ final class AuthorOrder {
    * @param freedUs the time of the last that is about to be, or 0
    */
   private boolean follows(Feed feed, Post post, long freedUs) {
+    if (feed.mayFollowLost && post.seq() == 1) {
+      return false;
+    }
     long lastUs = Math.max(releasedUs(feed.author.name()), freedUs);
     if (post.timeUs() > lastUs) {
       return post.previousUs() <= lastUs;
@@ -159,8 +162,22 @@ final class AuthorOrder {
     feed.releasedUs = Math.max(feed.releasedUs, timeUs);
     feeds.touch(feed);
     releasedUs.merge(feed.author.name(), timeUs, Math::max);
+    reach.outsiders.onChanged();
     stirred.add(feed.author.name());
     return arrivals.next(unread);
+  }
+
+  /** See {@link Provisional}. */
+  void onMoved(Feed feed, long leapUs) {
+    if (feed.releasedUs > 0) {
+      feed.releasedUs += leapUs;
+      releasedUs.merge(self, feed.releasedUs, Math::max);
+    }
+    stirred.add(self);
+  }
+
+  boolean isWaiting() {
+    return !waits.isEmpty();
   }
 
   boolean isWaiting(String author) {
@@ -209,7 +226,7 @@ final class AuthorOrder {
       wait.wasPresent = present;
       wait.sinceView = reach.view();
     }
-    // Outside the view there is nobody to ask, so there the wait ends just before an expiry (H10).
+    // A member may never vouch to an outsider, whose wait then ends just before an expiry (H10).
     long endUs = reach.outsiders.isFetching() ? rows.firstDueUsOfWaiting(author) - SECOND : NEVER;
     boolean hasAll =
         nowUs >= endUs

@@ -18,6 +18,7 @@ import harrow.protocol.station.Station;
 import harrow.protocol.store.Lanes.Lane;
 import harrow.protocol.store.Piece.Topic;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 public final class BulkLinks implements Service, Bulk {
   /** The tree can change within a view, so it is looked at this often while the node is awake. */
   private static final long REVIEW_US = 100 * MS;
+
+  /** A hostile peer could name groups without end, so a run takes its word for only so many. */
+  private static final int MAX_FORGOTTEN_GROUPS = 64;
 
   private final class Opened {
     final Group group;
@@ -67,6 +71,9 @@ public final class BulkLinks implements Service, Bulk {
 
   /** The groups that this device belongs to and is not in, and whose members have called it. */
   private final Map<String, OutsideLinks> owed = new LinkedHashMap<>();
+
+  /** Those of them to which it does not remember belonging. */
+  private final Set<String> forgotten = new HashSet<>();
 
   private @Nullable Listener listener;
 
@@ -137,7 +144,7 @@ public final class BulkLinks implements Service, Bulk {
       return;
     }
     if (!(groups.apply(name) instanceof Group group)) {
-      if (Piece.isOf(Topic.OWED, piece) && belongsTo.test(name)) {
+      if (Piece.isOf(Topic.OWED, piece) && mayBeOwed(name)) {
         owed.computeIfAbsent(name, _ -> new OutsideLinks(station, allLanes, name))
             .onOwed(from, store);
       }
@@ -151,6 +158,15 @@ public final class BulkLinks implements Service, Bulk {
     } else if (!Piece.isOf(Topic.OWED, piece)) {
       onPiece(group, from, piece, store);
     }
+  }
+
+  /** An old or empty disk does not know that it belongs, and learns that only by joining. */
+  private boolean mayBeOwed(String group) {
+    return belongsTo.test(group)
+        || forgotten.contains(group)
+        || (station.identityIn(group).credential().grants(group)
+            && forgotten.size() < MAX_FORGOTTEN_GROUPS
+            && forgotten.add(group));
   }
 
   private void onPiece(Group group, Link from, byte[] piece, Listener store) {

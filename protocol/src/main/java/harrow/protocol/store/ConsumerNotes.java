@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import harrow.crypto.Hash;
 import harrow.protocol.kept.Cursor;
 import harrow.protocol.kept.Digest;
+import harrow.protocol.kept.MessageId;
 import harrow.protocol.kept.Spans;
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
@@ -90,7 +91,7 @@ record ConsumerNotes(Posts posts) {
     SequencedMap<Long, Spans> all = new LinkedHashMap<>();
     if (shelf().note(NoteKinds.ACKNOWLEDGED, feed) instanceof byte[] note) {
       for (Reader in = new Reader(note); in.remaining() > 0; ) {
-        all.put(in.id(), Spans.read(in));
+        all.put(in.id(), Spans.readAll(in));
       }
     }
     return all;
@@ -103,7 +104,12 @@ record ConsumerNotes(Posts posts) {
     }
     Spans numbers = all.getOrDefault(idOf(consumer), new Spans());
     numbers.addAll(more);
-    all.putLast(idOf(consumer), numbers.highest(Spans.MAX_SPANS));
+    // A burst in several priorities is acknowledged with as many holes as it has messages.
+    long held =
+        posts.feeds.find(new MessageId(feed.author(), feed.nonce(), 0)) instanceof Feed known
+            ? known.count
+            : 0;
+    all.putLast(idOf(consumer), numbers.highest(Spans.MAX_SPANS + (int) held));
     if (all.size() > MAX_CONSUMERS) {
       all.pollFirstEntry();
     }

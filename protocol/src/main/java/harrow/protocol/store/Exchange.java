@@ -189,11 +189,13 @@ final class Exchange {
     String name = partner.neighbour.name();
     boolean bypass = detours.isBypass(name);
     // A bypass closes a ring, in which the members would wait for each other's echoes for ever.
+    // Beside a disk that fails, though, it may be the echo's only way.
     boolean endsEcho =
         failing
             || ((bypass || partner.turnsToUs())
                 && !view.branches().contains(name)
-                && !detours.isHub(name));
+                && !detours.isHub(name)
+                && partners.stream().noneMatch(Partner::isFailing));
     boolean waits = !endsEcho && records.nowUs() < partialsUs;
     Echo.Sources sum = endsEcho ? alone() : sourcesBeyond(partner, waits);
     long nextUs = NEVER;
@@ -260,7 +262,7 @@ final class Exchange {
   }
 
   boolean hasPulledAll() {
-    return isMember() && partners.stream().allMatch(Partner::hasNoMoreToGive);
+    return partners.stream().allMatch(Partner::hasNoMoreToGive);
   }
 
   /**
@@ -268,9 +270,13 @@ final class Exchange {
    * a later one.
    */
   boolean hasAllSince(long viewId) {
-    return partners.stream().noneMatch(Partner::mayBringMessages)
+    return !mayBringMessages()
         && detours.areMade()
         && echo.covers(sourcesOf(partners.stream()), viewId, true);
+  }
+
+  boolean mayBringMessages() {
+    return partners.stream().anyMatch(Partner::mayBringMessages);
   }
 
   /** Whether the group's clock has followed those of other members, and of all beyond them. */

@@ -24,6 +24,9 @@ final class Feed {
 
   private static final int RECOUNTED = 2;
 
+  private static final int SLEPT = 1;
+  private static final int FOLLOWS_LOST = 2;
+
   final FeedHeader header;
   final Credential author;
   final Digest id;
@@ -88,6 +91,28 @@ final class Feed {
 
   boolean isReissue;
 
+  /** See {@link Provisional}. Once it has moved, it takes no more messages. */
+  boolean isProvisional;
+
+  boolean isClosed;
+
+  /** Whether it was provisional at any time in this run. */
+  boolean beganAlone;
+
+  /**
+   * Whether its first message may name too early a predecessor, because its author's disk lacked
+   * some.
+   */
+  boolean mayFollowLost;
+
+  /**
+   * Whether some holder's machine may have been switched off, for a time that nobody has counted.
+   */
+  boolean hasSlept;
+
+  /** The arrival of the last gap for a file that expired before it was whole. */
+  long lostFileArrival;
+
   /** The highest number that a neighbour was not given, for want of time left, or 0. */
   long withheldSeq;
 
@@ -135,6 +160,16 @@ final class Feed {
     return idleUs(nowUs) >= OFFERED_US;
   }
 
+  /** What its holders pass on with its messages, unsigned. Each bit only makes a node warier. */
+  int caveats() {
+    return (hasSlept ? SLEPT : 0) | (mayFollowLost ? FOLLOWS_LOST : 0);
+  }
+
+  void addCaveats(int bits) {
+    hasSlept |= (bits & SLEPT) != 0;
+    mayFollowLost |= (bits & FOLLOWS_LOST) != 0;
+  }
+
   void onLost(long arrival, boolean unread) {
     lostArrival = Math.max(lostArrival, arrival);
     lostUnreadArrival = unread ? Math.max(lostUnreadArrival, arrival) : lostUnreadArrival;
@@ -166,7 +201,7 @@ final class Feed {
     return mixed ^ (mixed >>> 31);
   }
 
-  byte[] encode(long epochUs) {
+  byte[] encode(long epochUs, long boot) {
     Writer out = new Writer(512);
     header.write(out.blob(author.encode()));
     had.write(out);
@@ -184,10 +219,11 @@ final class Feed {
         .flag(draft)
         .number(isRecounted ? RECOUNTED : 1);
     extent.write(out, epochUs);
+    out.flag(isProvisional).id(boot).u8(caveats()).number(lostFileArrival);
     return out.toBytes();
   }
 
-  static Feed read(Reader in, String group, Authors authors, long epochUs) {
+  static Feed read(Reader in, String group, Authors authors, long epochUs, long boot) {
     Credential author = authors.check(in.blob());
     Feed feed = new Feed(group, FeedHeader.read(in), author);
     feed.had.addAll(Spans.readAll(in));
@@ -206,6 +242,14 @@ final class Feed {
     feed.isOfFormat2 = in.remaining() == 0;
     feed.isRecounted = !feed.isOfFormat2 && in.number() == RECOUNTED;
     feed.extent.read(in, epochUs);
+    feed.hasSlept = true;
+    if (in.remaining() > 0) {
+      feed.isProvisional = in.flag();
+      feed.hasSlept = in.id() != boot || boot == 0;
+      feed.addCaveats(in.u8());
+      feed.beganAlone = feed.isProvisional;
+      feed.lostFileArrival = in.number();
+    }
     return feed;
   }
 }

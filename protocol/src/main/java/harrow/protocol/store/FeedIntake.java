@@ -92,6 +92,7 @@ final class FeedIntake {
       return Effect.NONE;
     }
     moveTo(query, feed);
+    posts.provisional.onKnown(feed);
     long before = feed.fingerprint(true);
     boolean wasDormant = feed.isDormant(nowUs);
     if (wasDormant) {
@@ -119,6 +120,14 @@ final class FeedIntake {
       posts.omissions.onNews(feed);
     }
     return isNews && !posts.mayHold(feed);
+  }
+
+  void onCaveats(int bits) {
+    Feeds feeds = kept.posts().feeds;
+    if (current != null && feeds.find(current) instanceof Feed feed) {
+      feed.addCaveats(bits);
+      feeds.touch(feed);
+    }
   }
 
   /** A message that {@code continues} the last one is written as its difference from it. */

@@ -62,6 +62,7 @@ final class FeedReply {
     }
     for (Feed feed : posts.feeds.in(query.range())) {
       if (posts.feeds.isOffered(feed, nowUs)
+          && !(feed.isProvisional && posts.provisional.areBehind())
           && (query.takesVoid() || !posts.feeds.isVoid(feed))
           && (reply.isFull() || !answer(feed, held.get(feed.id)))) {
         return false;
@@ -72,6 +73,7 @@ final class FeedReply {
 
   private boolean answer(Feed feed, @Nullable Holding theirs) {
     long firstSeq = posts.feeds.entitlement.firstAdmitted(feed, asker);
+    posts.provisional.onKnown(feed);
     boolean entitled = firstSeq != Entitlement.NONE;
     Spans lacking =
         feed.count > 0 && posts.feeds.mayGive(feed, asker) ? feed.had.copy() : new Spans();
@@ -94,9 +96,19 @@ final class FeedReply {
     }
     Writer state = new Writer(32).u8(Reply.FEED);
     feed.id.write(state);
+
     state.number(expiredSeq).number(feed.idleUs(nowUs) / SECOND);
     feed.extent.tell(state, nowUs, lacksAddendum);
     reply.part(state);
+
+    feed.mayFollowLost |= feed.beganAlone && theirs == null && posts.mayLackOwn();
+    if (feed.caveats() != 0 && !lacking.isEmpty()) {
+      reply.part(new Writer(2).u8(Reply.CAVEATS).u8(feed.caveats()));
+    }
+    if (reply.isForOutsider && posts.order.isWaiting(feed.author.name())) {
+      reply.part(new Writer(1).u8(Reply.UNSETTLED));
+    }
+
     for (long from = lacking.nextPresent(0); from <= lacking.last(); ) {
       long to = lacking.firstAbsent(from);
       if (reply.isFull()) {

@@ -39,6 +39,20 @@ record HeldPost(
     return new HeldPost(feed, post, receivedUs, (flags & LATE) != 0, (flags & OVERDUE) != 0, row);
   }
 
+  /**
+   * What clients are told. Time switched off counts here as far as two clocks agree on it, though
+   * that deletes nothing (H9).
+   */
+  long likelyLeftUs(Records records) {
+    long leftUs = leftUs(records.nowUs());
+    if (!feed.hasSlept) {
+      return leftUs;
+    }
+    long ageUs =
+        Math.min(records.wallUs() - post.sentUs(), records.postClock().nowUs() - post.timeUs());
+    return Math.clamp(post.body().keepS() * SECOND - ageUs, 0, leftUs);
+  }
+
   long leftUs(long nowUs) {
     return overdue ? 0 : Math.max(0, row.dueUs() - nowUs);
   }

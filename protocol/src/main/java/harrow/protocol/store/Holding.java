@@ -9,6 +9,7 @@ import harrow.protocol.wire.Writer;
  * What an asker says of one feed (H4).
  *
  * @param unwanted the numbers that it has had, and any that it leaves to its other asks
+ * @param dormant whether it wants to hear of the feed even if it lacks nothing
  */
 record Holding(Digest feed, Spans unwanted, long expiredSeq, boolean dormant) {
   /** Two more ranges leave out what lies before and after a window. */
@@ -26,7 +27,8 @@ record Holding(Digest feed, Spans unwanted, long expiredSeq, boolean dormant) {
       unwanted.add(unwanted.last(), Spans.MAX_SEQ);
     }
     unwanted.add(1, fromSeq - 1);
-    return new Holding(feed.id, unwanted, feed.expiredSeq, feed.isDormant(nowUs));
+    return new Holding(
+        feed.id, unwanted, feed.expiredSeq, feed.isDormant(nowUs) || feed.isProvisional);
   }
 
   /** Where the next window begins, or 0 if this is the last. */

@@ -69,6 +69,9 @@ public final class Kept {
   /** Whether this run has ever had all that a view with other members held. */
   private boolean hasCaughtUp;
 
+  private boolean hasHadOffers;
+  private boolean withholdsOwn;
+
   Kept(Replicas.Context context, Records records, Exchange exchange) {
     this.context = context;
     this.records = records;
@@ -113,11 +116,38 @@ public final class Kept {
       loaded =
           new Loaded(
               posts,
-              new PostWriter(context, posts, () -> !hasCaughtUp && exchange.hasOffers()),
+              new PostWriter(context, posts, this::footing),
               new Receipts(context.identity().name(), posts, exchange, polls));
       changed |= !posts.feeds.all().isEmpty();
     }
     return loaded;
+  }
+
+  private PostWriter.Footing footing() {
+    if (!exchange.hasCompany() && !hasHadOffers) {
+      return PostWriter.Footing.HAS_MET_NOBODY;
+    }
+    return !hasCaughtUp && exchange.hasOffers()
+        ? PostWriter.Footing.CATCHING_UP
+        : PostWriter.Footing.CAUGHT_UP;
+  }
+
+  /** Returns whether neighbours have anything new to hear or to give. */
+  private boolean settleProvisional() {
+    Provisional provisional = posts().provisional;
+    hasHadOffers |= exchange.hasOffers();
+    if (provisional.areBehind()
+        && provisional.includeAnEarlierRuns()
+        && (!exchange.hasCompany() || exchange.mayBringMessages())) {
+      withholdsOwn = true;
+      return false;
+    }
+    boolean moved = provisional.catchUp() || withholdsOwn;
+    withholdsOwn = false;
+    if (exchange.hasOffers()) {
+      provisional.settle();
+    }
+    return moved;
   }
 
   Posts posts() {
@@ -279,6 +309,11 @@ public final class Kept {
     }
     if (posts.takeDamage()) {
       exchange.onDamage();
+      return nowUs;
+    }
+    if (settleProvisional()) {
+      exchange.partners().forEach(Partner::offerAgain);
+      reach.onMissed();
       return nowUs;
     }
     if (reach.takeRefetch()) {

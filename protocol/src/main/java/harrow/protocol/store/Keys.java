@@ -6,7 +6,11 @@ import harrow.crypto.Credential;
 import harrow.protocol.api.Payload;
 import harrow.protocol.kept.FeedHeader;
 import harrow.protocol.kept.Post;
+import harrow.protocol.wire.Reader;
+import harrow.protocol.wire.Writer;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * build carries it and none shows it.
  */
 final class Keys {
+  /** Each hour, those beyond this are forgotten, the oldest first. */
+  private static final int MAX_EXPIRED = 16 << 10;
+
   private final Records records;
   private boolean hasNews;
 
@@ -41,23 +48,76 @@ final class Keys {
   /** Whether a tombstone shows that it has been replaced. */
   boolean isBuried(Feed feed, Post post) {
     return !of(feed, post).isEmpty()
-        && tombstone(feed.author, post) instanceof Held tombstone
-        && tombstone.record().stamp().timeUs() > post.timeUs();
+        && namesOf(feed.author, post)
+            .anyMatch(name ->
+                tombstone(feed.author, name) instanceof Held tombstone
+                    && (tombstone.author().block() > feed.author.block()
+                        || tombstone.record().stamp().timeUs() > post.timeUs()));
   }
 
-  /** This node's own message has replaced one that some device may hold until then. */
-  void bury(Credential self, Post replacement, long untilUs) {
-    long endUs =
-        Math.max(untilUs, tombstone(self, replacement) instanceof Held last ? last.dueUs() : 0);
+  /** Notes this node's own message, which may have replaced one that its disk has lost. */
+  void onExpired(Feed feed, Post post) {
+    putExpired(idOf(feed.author, 0, post), feed.key(), post.timeUs());
+  }
+
+  private void putExpired(long id, long feed, long timeUs) {
+    records.shelf.putNote(NoteKinds.EXPIRED_KEY, id, new Writer(16).id(timeUs).id(feed).toBytes());
+  }
+
+  /** See {@link Provisional}. */
+  void onMoved(List<Feed> feeds, long leapUs) {
+    for (long id : records.shelf.notes(NoteKinds.EXPIRED_KEY)) {
+      if (records.shelf.note(NoteKinds.EXPIRED_KEY, id) instanceof byte[] note) {
+        Reader in = new Reader(note);
+        long timeUs = in.id();
+        long feed = in.id();
+        if (feeds.stream().anyMatch(each -> each.key() == feed)) {
+          putExpired(id, feed, timeUs + leapUs);
+        }
+      }
+    }
+  }
+
+  void forgetOldest() {
+    records.shelf.notes(NoteKinds.EXPIRED_KEY).reversed().stream()
+        .skip(MAX_EXPIRED)
+        .forEach(id -> records.shelf.removeNote(NoteKinds.EXPIRED_KEY, id));
+  }
+
+  /** This node has fetched a message of its own, which lasts until then. */
+  void buryIfReplaced(Credential self, Post lost, long untilUs) {
+    long laterUs =
+        records.shelf.note(NoteKinds.EXPIRED_KEY, idOf(self, 0, lost)) instanceof byte[] note
+            ? new Reader(note).id()
+            : 0;
+    if (records.shelf.posts().withKey(self.name(), lost.body().key())
+            instanceof PostStorage.Row held
+        && held.dueUs() < untilUs) {
+      laterUs = Math.max(laterUs, held.timeUs());
+    }
+    if (laterUs > lost.timeUs()) {
+      bury(self, lost, laterUs, untilUs);
+    }
+  }
+
+  /**
+   * This node's message of that time has replaced one with that one's key, which some device may
+   * hold until then.
+   */
+  void bury(Credential self, Post post, long timeUs, long untilUs) {
+    namesOf(self, post).forEach(name -> bury(self, name, timeUs, untilUs));
+  }
+
+  private void bury(Credential self, String name, long timeUs, long untilUs) {
+    Held last = tombstone(self, name);
+    long endUs = Math.max(untilUs, last == null ? 0 : last.dueUs());
     Draft draft =
         new Draft(
-            nameOf(self, replacement),
+            name,
             new Payload(new byte[0], false),
             false,
-            Math.ceilDiv(endUs - records.nowUs(), SECOND));
-    hasNews |=
-        records.merge(
-            records.sign(new Content(RecordKind.CLAIM, replacement.timeUs(), draft, "", 0)));
+            Math.max(0, Math.ceilDiv(endUs - records.nowUs(), SECOND)));
+    hasNews |= records.merge(records.sign(new Content(RecordKind.CLAIM, timeUs, draft, "", 0)));
   }
 
   /** Whether there is a new tombstone to offer. It says so only once. */
@@ -67,18 +127,28 @@ final class Keys {
     return any;
   }
 
-  private @Nullable Held tombstone(Credential author, Post post) {
-    return records.get(RecordKind.CLAIM, nameOf(author, post)) instanceof Held held
+  private @Nullable Held tombstone(Credential author, String name) {
+    return records.peek(RecordKind.CLAIM, name) instanceof Held held
             && held.author().name().equals(author.name())
-            && held.author().block() == author.block()
+            && held.author().block() >= author.block()
             && isTombstone(held.record().content())
         ? held
         : null;
   }
 
-  /** A hash, since claims also go to members that are no recipients. */
-  private String nameOf(Credential author, Post post) {
-    String whole = author.name() + "/" + author.block() + "/" + post.body().key();
-    return "kept " + HexFormat.of().toHexDigits(records.slotOf(RecordKind.CLAIM, whole).rest());
+  /**
+   * Hashes, since claims also go to members that are no recipients. The first serves all of a
+   * name's credentials, and older builds know only the last.
+   */
+  private Stream<String> namesOf(Credential author, Post post) {
+    return Stream.of(0, author.block())
+        .distinct()
+        .map(block -> "kept " + HexFormat.of().toHexDigits(idOf(author, block, post)));
+  }
+
+  private long idOf(Credential author, int block, Post post) {
+    return records
+        .slotOf(RecordKind.CLAIM, author.name() + "/" + block + "/" + post.body().key())
+        .rest();
   }
 }

@@ -23,7 +23,7 @@ record Offer(
     long session,
     Gathered gathered,
     Echo.Sources sources,
-    long clockUs,
+    Clocks clocks,
     List<Long> fingerprints,
     boolean failing,
     List<String> detours,
@@ -42,26 +42,36 @@ record Offer(
   byte[] encode() {
     Writer out = new Writer(64).number(session).number(gathered.ordinal());
     sources.write(out);
-    out.id(clockUs);
+    out.id(clocks.valuesUs());
     out.list(fingerprints, (each, to) -> to.id(each));
     out.flag(failing).list(detours, (each, to) -> to.text(each)).flag(bypass);
-    return (sources.hung().isEmpty() ? out : out.blob(sources.hung().toByteArray())).toBytes();
+    if (!sources.hung().isEmpty() || clocks.differ()) {
+      out.blob(sources.hung().toByteArray());
+    }
+    clocks.writeRest(out);
+    return out.toBytes();
   }
 
   static Offer read(Reader in) {
-    Offer offer =
-        new Offer(
-            in.number(),
-            in.oneOf(Gathered.values()),
-            Echo.Sources.read(in),
-            in.id(),
-            in.list(MAX_KINDS, Reader::id),
-            in.flag(),
-            in.list(MAX_DETOURS, Contact::readName),
-            in.flag());
+    long session = in.number();
+    Gathered gathered = in.oneOf(Gathered.values());
+    Echo.Sources sources = Echo.Sources.read(in);
+    long clockUs = in.id();
+    List<Long> fingerprints = in.list(MAX_KINDS, Reader::id);
+    boolean failing = in.flag();
+    List<String> detours = in.list(MAX_DETOURS, Contact::readName);
+    boolean bypass = in.flag();
     if (in.remaining() > 0) {
-      offer.sources.hung().or(BitSet.valueOf(in.blob()));
+      sources.hung().or(BitSet.valueOf(in.blob()));
     }
-    return offer;
+    return new Offer(
+        session,
+        gathered,
+        sources,
+        Clocks.read(clockUs, in),
+        fingerprints,
+        failing,
+        detours,
+        bypass);
   }
 }

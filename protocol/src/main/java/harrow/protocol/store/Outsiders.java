@@ -5,6 +5,7 @@ import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.protocol.api.Bulk;
 import harrow.protocol.api.Neighbour;
+import harrow.protocol.kept.FeedHeader;
 import harrow.protocol.store.Offer.Gathered;
 import harrow.protocol.store.Piece.Topic;
 import java.util.ArrayList;
@@ -12,7 +13,7 @@ import java.util.List;
 
 /**
  * The exchange with a device that belongs, but is not in the group (H10). It goes one way, and only
- * kept messages that are addressed to that device take it.
+ * kept messages that are addressed to that device take it, with the tombstones of all.
  */
 final class Outsiders {
   /** Every live message is news to such a device, so a stream of them is offered in batches. */
@@ -68,6 +69,16 @@ final class Outsiders {
     return !gives && !partners.isEmpty();
   }
 
+  /** Whether no member within reach has any more to give, or this node is no outsider. */
+  boolean hasPulledAll() {
+    return gives || partners.stream().allMatch(Partner::hasNoMoreToGive);
+  }
+
+  /** The same, and none of them awaits any more for this node from the rest of its view. */
+  boolean hasAllOfTheirViews() {
+    return gives || partners.stream().allMatch(Partner::hasGivenAll);
+  }
+
   void onChanged() {
     hasNews = true;
   }
@@ -107,7 +118,7 @@ final class Outsiders {
                 nextUs,
                 partner.offer(
                     Topic.OWED,
-                    Gathered.NOTHING,
+                    holdsAllFor(partner.neighbour.name()) ? Gathered.RECORDS : Gathered.NOTHING,
                     Echo.Sources.NONE,
                     false,
                     List.of(),
@@ -134,9 +145,7 @@ final class Outsiders {
     hasNews = false;
     Feeds feeds = kept.posts().feeds;
     for (Bulk.Outsider each : all) {
-      if (feeds.all().stream()
-          .anyMatch(feed ->
-              feed.count > 0 && !feed.draft && feeds.mayGive(feed, each.neighbour().name()))) {
+      if (feeds.all().stream().anyMatch(feed -> isFor(feed, each.neighbour().name()))) {
         engage(each);
       }
     }
@@ -145,9 +154,39 @@ final class Outsiders {
     return NEVER;
   }
 
+  private boolean isFor(Feed feed, String outsider) {
+    Feeds feeds = kept.posts().feeds;
+    return feeds.isOffered(feed, records.nowUs()) && feeds.entitlement.admits(feed, outsider);
+  }
+
+  private boolean holdsAllFor(String outsider) {
+    Posts posts = kept.posts();
+    return !hasNews
+        && !posts.order.isWaiting()
+        && kept.reach.hasAll()
+        && posts.feeds.all().stream()
+            .allMatch(feed -> posts.mayHold(feed) || !isFor(feed, outsider));
+  }
+
+  /**
+   * An outsider has only the tombstones among the claims, so it asks whenever those have changed.
+   */
+  private long fingerprintOfClaims(Partner partner) {
+    if (!gives) {
+      return partner.pulledFingerprint(RecordKind.CLAIM.code());
+    }
+    return kept.posts().feeds.all().stream()
+            .anyMatch(feed -> feed.header.kind() == FeedHeader.Kind.KEYED)
+        ? records.shelf.fingerprint(RecordKind.CLAIM.range())
+        : 0;
+  }
+
   private List<Long> fingerprints(Partner partner) {
     String name = partner.neighbour.name();
     return List.of(
-        0L, 0L, kept.fingerprint(Feeds.MESSAGES, name), kept.fingerprint(Feeds.FILES, name));
+        fingerprintOfClaims(partner),
+        0L,
+        kept.fingerprint(Feeds.MESSAGES, name),
+        kept.fingerprint(Feeds.FILES, name));
   }
 }

@@ -111,6 +111,19 @@ final class Partner {
     return hasBeenPulled || pull.isDone() || pull.hasFailed() || isHung();
   }
 
+  /** Whether it has said that it has all that its view holds, and has given that (H10). */
+  boolean hasGivenAll() {
+    return !mayBringMessages()
+        && !pull.wasUnsettled
+        && pulling != null
+        && pulling.gathered() == Gathered.RECORDS;
+  }
+
+  /** That of one kind in the last offer for which a pull has begun. */
+  long pulledFingerprint(int kind) {
+    return pulling == null ? 0 : fingerprint(pulling.fingerprints(), kind);
+  }
+
   boolean hasOffered() {
     return heard != null;
   }
@@ -133,6 +146,11 @@ final class Partner {
         && (!hasBeenPulled
             || pull.lacksPartOf(Feeds.MESSAGES)
             || (owesComparison && pull.isDone()));
+  }
+
+  boolean mayHaveUnknownFeeds() {
+    return mayBringMessages()
+        && (heard == null || fingerprint(heard.fingerprints(), Feeds.MESSAGES_KIND) != 0);
   }
 
   List<String> detours() {
@@ -227,7 +245,9 @@ final class Partner {
     owesFileComparison = true;
     owesMessageComparison = true;
     long leadUs = records.clock.leadUs();
-    records.clock.follow(offer.clockUs());
+    records.clock.follow(offer.clocks().valuesUs());
+    records.postClock().follow(offer.clocks().postsUs());
+    records.savedClock.onWallClock(offer.clocks().wallUs());
     sentLeadUs += records.clock.leadUs() - leadUs;
     if (gathered == Gathered.NOTHING && offer.gathered() != Gathered.NOTHING) {
       gathered = Gathered.CLOCKS;
@@ -236,6 +256,13 @@ final class Partner {
 
   /** Answers the neighbour's asks if that is due, and returns when it will be. */
   long answer() {
+    if (heard == null
+        && responder.isAsked()
+        && !kept.outsiders.includes(neighbour)
+        && kept.posts().provisional.exist()) {
+      // Its offer is on the way, with its clock.
+      return NEVER;
+    }
     return Math.min(answer(responder, Topic.REPLY), answer(fileResponder, Topic.FILE_REPLY));
   }
 
@@ -263,6 +290,7 @@ final class Partner {
       }
       owesComparison = false;
       pulling = heard;
+      pull.wasUnsettled = false;
       noteEndOfPull();
     }
   }
@@ -348,7 +376,7 @@ final class Partner {
     if (news) {
       sent =
           new Offer(
-              session, beyond, from, records.clock.nowUs(), ours.get(), failing, detours, bypass);
+              session, beyond, from, Clocks.of(records), ours.get(), failing, detours, bypass);
       sentTopic = topic;
       sentLeadUs = records.clock.leadUs();
       sentSerial = context.serials().getAsLong();

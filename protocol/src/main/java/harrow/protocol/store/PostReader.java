@@ -87,9 +87,10 @@ public final class PostReader {
   }
 
   private boolean isLostToAll(Feed feed) {
-    return new ConsumerNotes(posts)
-        .byConsumer(Had.FeedName.of(feed)).values().stream()
-            .noneMatch(numbers -> Unread.coversExpired(numbers, feed));
+    return feed.lostFileArrival == feed.lostUnreadArrival
+        || new ConsumerNotes(posts)
+            .byConsumer(Had.FeedName.of(feed)).values().stream()
+                .noneMatch(numbers -> Unread.coversExpired(posts, numbers, feed));
   }
 
   /** The same for {@link Unread}, with gaps only for the feeds of which it has missed some. */
@@ -193,7 +194,7 @@ public final class PostReader {
                 !posts.records.authors.isRevoked(feed.author),
                 allLate || held.late(),
                 held.receivedUs(),
-                held.leftUs(posts.records.nowUs()),
+                held.likelyLeftUs(posts.records),
                 cursorAt == null ? null : cursorAt.apply(row.arrival())));
         roomBytes -= entries.getLast().weight();
       }

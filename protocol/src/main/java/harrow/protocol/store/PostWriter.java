@@ -22,7 +22,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +48,13 @@ public final class PostWriter {
   /** What a client says of the file that it has handed over. */
   public record Manifest(Upload upload, String name, long bytes, byte[] sha256) {}
 
+  /** How far this run has learned whether its disk lacks any of its own messages (H6). */
+  enum Footing {
+    HAS_MET_NOBODY,
+    CATCHING_UP,
+    CAUGHT_UP
+  }
+
   /** A feed that this run is adding to. */
   private static final class Open {
     final Feed feed;
@@ -70,7 +76,7 @@ public final class PostWriter {
   private final Replicas.Context context;
   private final Supplier<Identity> me;
   private final Posts posts;
-  private final BooleanSupplier isCatchingUp;
+  private final Supplier<Footing> footing;
 
   /** The latest last. Visitors come and go, and the same list should not take a feed each time. */
   private final List<Open> open = new ArrayList<>();
@@ -86,8 +92,8 @@ public final class PostWriter {
   private boolean hasSent;
   private final List<MessageId> sent = new ArrayList<>();
 
-  PostWriter(Replicas.Context context, Posts posts, BooleanSupplier isCatchingUp) {
-    this.isCatchingUp = isCatchingUp;
+  PostWriter(Replicas.Context context, Posts posts, Supplier<Footing> footing) {
+    this.footing = footing;
     this.context = context;
     this.posts = posts;
     me = context.device();
@@ -96,6 +102,10 @@ public final class PostWriter {
   /** Stores a message, and returns it as it is to be sent live. */
   public LivePost send(Body body, Priority priority, @Nullable Manifest manifest) {
     requireRoom(body.payload().bytes().length);
+    var _ = posts.provisional.catchUp();
+    if (footing.get() != Footing.HAS_MET_NOBODY) {
+      posts.provisional.settle();
+    }
     Open file = manifest == null ? null : uploaded(manifest.upload(), manifest.bytes());
     if (file != null && file.keepS < body.keepS()) {
       throw new Refusal("the file's parts were given a shorter keep_s");
@@ -260,6 +270,7 @@ public final class PostWriter {
       if (last.feed.header.kind() == kind
           && last.feed.header.recipients().equals(list.id())
           && isKnown(last)
+          && !last.feed.isClosed
           && last.feed.extent.addendum.entries().isEmpty()
           && last.lastSeq < Spans.MAX_SEQ) {
         return last;
@@ -284,6 +295,8 @@ public final class PostWriter {
             FeedHeader.sign(me.get(), group, kind, posts.rows.random(), wallUs(), list.id()),
             me.get().credential());
     feed.isOfThisRun = true;
+    feed.isProvisional = kind != FeedHeader.Kind.FILE && footing.get() == Footing.HAS_MET_NOBODY;
+    feed.beganAlone = feed.isProvisional;
     feed.extent.boot = posts.records.shelf.boot();
     feed.draft = kind == FeedHeader.Kind.FILE;
     feed.activeUs = posts.records.nowUs();
@@ -317,8 +330,8 @@ public final class PostWriter {
     long timeUs = Math.max(Math.max(sentUs, feed.header.baseUs()), latestUs + 1);
     if (!feed.isFile()) {
       // The group's clock is common to all authors, and past whatever this disk has lost (H6).
-      timeUs = Math.max(timeUs, Math.min(posts.records.timeAfter(null), LATEST_START_US));
-      previousUs = !hasSent && isCatchingUp.getAsBoolean() ? timeUs : previousUs;
+      timeUs = Math.max(timeUs, Math.min(posts.records.postClock().tick(), LATEST_START_US));
+      previousUs = !hasSent && footing.get() == Footing.CATCHING_UP ? timeUs : previousUs;
       hasSent = true;
     }
     Post post =

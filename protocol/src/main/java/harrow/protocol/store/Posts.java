@@ -4,6 +4,7 @@ import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.crypto.Credential;
 import harrow.protocol.api.Belonging;
+import harrow.protocol.kept.Attachment;
 import harrow.protocol.kept.FeedHeader;
 import harrow.protocol.kept.Post;
 import java.util.ArrayList;
@@ -34,6 +35,7 @@ final class Posts {
   final Arrivals arrivals;
   final AuthorOrder order;
   final Keys keys;
+  final Provisional provisional;
   final Amendments amendments;
   final Omissions omissions;
   private final Replicas.Context context;
@@ -68,7 +70,9 @@ final class Posts {
         new AuthorOrder(
             context.identity().name(), records, reach, feeds, arrivals, omissions, this::raiseGaps);
     dueUs = rows.nextDueUs();
-    feeds.all().forEach(feed -> records.clock.follow(feed.latestUs));
+    records.savedClock.load();
+    feeds.all().forEach(feed -> records.postClock().follow(feed.latestUs));
+    provisional = new Provisional(context.device(), this);
     feeds.all().stream()
         .filter(feed -> feed.expiredSeq > feed.mournedSeq)
         .forEach(feed -> bereft.put(feed, reach.view()));
@@ -105,7 +109,9 @@ final class Posts {
     if (feed.had.contains(post.seq())) {
       return true;
     }
-    if (post.seq() < firstToHold(feed) || records.authors.isRevoked(feed.author)) {
+    if (post.seq() < firstToHold(feed)
+        || records.authors.isRevoked(feed.author)
+        || (isOwn(feed) && provisional.areBehind())) {
       return false;
     }
     if (feeds.lackOfRoom(feed.author.name(), post.body().payload().bytes().length, SLACK)
@@ -115,14 +121,50 @@ final class Posts {
     }
     if (feed.isRecounted
         && post.seq() <= feed.expiredSeq
-        && post.timeUs() + post.body().keepS() * SECOND < records.timeAfter(null)) {
+        && post.timeUs() + post.body().keepS() * SECOND < records.postClock().nowUs()) {
       // It has most likely been here and expired, and its holder was switched off meanwhile.
       feed.had.add(post.seq());
       feeds.touch(feed);
     } else {
-      add(feed, post, leftUs, late, unread);
+      if (late && isOwn(feed) && !feed.isFile()) {
+        feeds.of(feed.author.name()).stream()
+            .filter(own -> !own.mayFollowLost && (own.isOfThisRun || own.beganAlone))
+            .forEach(own -> {
+              own.mayFollowLost = true;
+              feeds.touch(own);
+            });
+      }
+      add(
+          feed,
+          post,
+          Math.min(leftUs, post.body().keepS() * SECOND) - records.waitedUs(),
+          late,
+          unread);
     }
     return true;
+  }
+
+  /** Whether a neighbour may have messages of this node that its disk has lost. */
+  boolean mayLackOwn() {
+    return reach.mayHaveUnknownFeeds();
+  }
+
+  private boolean isOwn(Feed feed) {
+    return feed.author.name().equals(records.self().name()) && !feeds.isVoid(feed);
+  }
+
+  /** Puts another copy of a message in its place. */
+  void rewrite(HeldPost held, Post post) {
+    Feed feed = held.feed();
+    PostStorage.Row was = held.row();
+    byte[] bytes = HeldPost.encode(feed, post, held.receivedUs(), held.late());
+    rows.add(
+        new PostStorage.Row(
+            was.feed(), was.seq(), post.timeUs(), was.dueUs(), was.arrival(), was.unread(), bytes),
+        feed.author.name(),
+        Keys.of(feed, post));
+    feeds.count(feed, was.seq(), was.bytes().length, -1);
+    feeds.count(feed, was.seq(), bytes.length, 1);
   }
 
   void add(Feed feed, Post post, long leftUs, boolean late, boolean unread) {
@@ -134,14 +176,14 @@ final class Posts {
     amendments.onMessage(feed);
     reach.outsiders.onChanged();
     feed.latestUs = Math.max(feed.latestUs, post.timeUs());
-    records.clock.follow(post.timeUs());
+    records.postClock().follow(post.timeUs());
     feeds.touch(feed);
-    if (!key.isEmpty() && !takesKey(feed, post)) {
+    if (!key.isEmpty() && !takesKey(feed, post, records.nowUs() + leftUs)) {
       return;
     }
     long arrival = feed.isFile() ? PostStorage.UNLISTED : order.admit(feed, post, late, unread);
     byte[] bytes = HeldPost.encode(feed, post, context.storage().wallUs(), late);
-    long itsDueUs = records.nowUs() + Math.min(leftUs, post.body().keepS() * SECOND);
+    long itsDueUs = records.nowUs() + leftUs;
     rows.add(
         new PostStorage.Row(
             feed.key(),
@@ -158,7 +200,10 @@ final class Posts {
   }
 
   /** Removes the message that it replaces, or returns false if it has been replaced itself. */
-  private boolean takesKey(Feed feed, Post post) {
+  private boolean takesKey(Feed feed, Post post, long untilUs) {
+    if (!feed.isOfThisRun && isOwn(feed)) {
+      keys.buryIfReplaced(feed.author, post, untilUs);
+    }
     if (!feed.isOfThisRun && keys.isBuried(feed, post)) {
       return false;
     }
@@ -167,7 +212,7 @@ final class Posts {
     }
     if (feed.isOfThisRun) {
       if (row.dueUs() > records.nowUs() + post.body().keepS() * SECOND) {
-        keys.bury(feed.author, post, row.dueUs());
+        keys.bury(feed.author, post, post.timeUs(), row.dueUs());
       }
     } else if (feeds.find(row.feed()) instanceof Feed its) {
       HeldPost other = HeldPost.of(its, row);
@@ -192,10 +237,14 @@ final class Posts {
   }
 
   void onFetchedTombstone(Credential author) {
+    reach.outsiders.onChanged();
     hasFetchedOwnTombstone |= author.name().equals(context.identity().name());
   }
 
   List<HeldPost> takeOutdone() {
+    if (hasFetchedOwnTombstone && provisional.areBehind()) {
+      return List.of();
+    }
     for (Feed feed :
         hasFetchedOwnTombstone ? feeds.of(context.identity().name()) : List.<Feed>of()) {
       if (feed.mayBeReissued()) {
@@ -248,6 +297,7 @@ final class Posts {
     if (isNews) {
       owesOffer |= feed.withheldSeq > feed.expiredSeq;
       feed.expiredSeq = seq;
+      reach.outsiders.onChanged();
       bereft.put(feed, reach.view());
     }
     return isNews;
@@ -297,12 +347,14 @@ final class Posts {
     if (nowUs >= forgetUs) {
       // It is remembered for as long again as it was offered, so no neighbour teaches it afresh.
       forgetUs = nowUs + FORGET_GAP_US;
+      keys.forgetOldest();
+      feeds.prolongFor(device -> !device.equals(records.self().name()) && !reach.isPresent(device));
       feeds.all().stream()
           .filter(feed -> feed.idleUs(nowUs) >= 2 * Feed.OFFERED_US)
           .toList()
           .forEach(feeds::remove);
     }
-    return Math.min(nextUs, Math.max(dueUs, sweepUs));
+    return Math.min(Math.min(nextUs, forgetUs), Math.max(dueUs, sweepUs));
   }
 
   private void expire(long nowUs) {
@@ -318,7 +370,19 @@ final class Posts {
       remove(row);
       if (feeds.find(row.feed()) instanceof Feed feed && !feed.isFile()) {
         onLost(feed, row);
+        afterExpiry(feed, HeldPost.of(feed, row).post());
       }
+    }
+  }
+
+  private void afterExpiry(Feed feed, Post post) {
+    if (isOwn(feed) && !Keys.of(feed, post).isEmpty()) {
+      keys.onExpired(feed, post);
+    }
+    if (post.body().file() instanceof Attachment file
+        && file.parts() > (feeds.find(file.feed()) instanceof Feed parts ? parts.had.size() : 0)) {
+      feed.lostFileArrival = arrivals.next(true);
+      feed.onLost(feed.lostFileArrival, true);
     }
   }
 

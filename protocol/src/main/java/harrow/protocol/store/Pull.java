@@ -66,6 +66,9 @@ final class Pull {
   private boolean progressed;
   private boolean isTakingTurn;
 
+  /** Whether a reply has said {@link Reply#UNSETTLED} since its owner last reset this. */
+  boolean wasUnsettled;
+
   /** When the other neighbours are told of what is new, unless the reply ends sooner. */
   private long passOnUs = NEVER;
 
@@ -263,6 +266,8 @@ final class Pull {
       case Reply.FEED -> note(intake.onFeed(asFollow(query), in));
       case Reply.POST -> note(intake.onPost(asFollow(query), in, false));
       case Reply.NEXT_POST -> note(intake.onPost(asFollow(query), in, true));
+      case Reply.CAVEATS -> intake.onCaveats(in.u8());
+      case Reply.UNSETTLED -> wasUnsettled = true;
       case Reply.DONE -> onDone(query, in.number());
       // A later build may add parts.
       default -> {}
@@ -286,7 +291,7 @@ final class Pull {
 
   private void onRecord(Query query, Reader in) {
     Credential author = authors.get(in.upTo(authors.size() - 1));
-    long bornUs = records.nowUs() - LiveRecord.readAgeMs(in) * MS;
+    long bornUs = records.nowUs() - records.waitedUs() - LiveRecord.readAgeMs(in) * MS;
     SignedRecord record = SignedRecord.read(in);
     long position = records.slotOf(record).position();
     require(query instanceof Query.Fetch && query.range().contains(position), "not asked for");

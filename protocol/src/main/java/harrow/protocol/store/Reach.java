@@ -102,8 +102,7 @@ final class Reach {
 
   /** Whether every member has given what it held in that view or a later one. */
   boolean hasGathered(long sinceView) {
-    // From outside the view there is no telling what the members beyond the nearest hold.
-    return (!exchange.hasCompany() && !outsiders.isFetching())
+    return (!exchange.hasCompany() && outsiders.hasAllOfTheirViews())
         || (exchange.hasAllSince(sinceView)
             && members.containsAll(belonging.get().present().keySet()));
   }
@@ -114,6 +113,15 @@ final class Reach {
         && !missed
         && !refused.contains(author)
         && hasGathered(sinceView);
+  }
+
+  boolean mayHaveUnknownFeeds() {
+    return exchange.partners().stream().anyMatch(Partner::mayHaveUnknownFeeds);
+  }
+
+  /** Whether {@link #hasAllOf} holds for all authors, in the present view. */
+  boolean hasAll() {
+    return refused.isEmpty() && hasAllOf("", view());
   }
 
   /** When one of its answers may change without any news. */

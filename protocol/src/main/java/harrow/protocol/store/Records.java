@@ -1,13 +1,7 @@
 package harrow.protocol.store;
 
-import static harrow.protocol.station.Agenda.SECOND;
-
 import harrow.crypto.Credential;
 import harrow.crypto.Identity;
-import harrow.protocol.api.Payload;
-import harrow.protocol.wire.Reader;
-import harrow.protocol.wire.Writer;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,15 +14,6 @@ final class Records {
   /** A key that has a value can always be cleared, if the clearing's payload is no longer. */
   private static final int SMALL_CLEARING_BYTES = 256;
 
-  /**
-   * The clearings for one revoked author weigh at most this fraction of a share. They are kept for
-   * good, so a thief that had invented keys would otherwise use up every honest member's room. Each
-   * further key gets only a note of its time, and is cleared if an older value ever comes.
-   */
-  private static final int REVOKED_SHARE_DIVISOR = 4;
-
-  private static final Payload NOTHING = new Payload(new byte[0], true);
-
   final String group;
   final GroupStorage shelf;
   final Authors authors;
@@ -36,8 +21,11 @@ final class Records {
   final SavedClock savedClock;
   final KnownRevocations revocations = new KnownRevocations(this);
 
+  final Overwritten overwritten;
+  private final RevokedValues revoked;
   private final Replicas.Context context;
 
+  private final HybridClock postClock;
   private boolean changed;
   private boolean dropped;
   private boolean warned;
@@ -50,15 +38,41 @@ final class Records {
     authors = context.authors();
     shelf = context.storage().of(group);
     clock = new HybridClock(context.storage());
+    postClock = new HybridClock(context.storage());
     savedClock = new SavedClock(clock, context.storage(), shelf);
+    overwritten = new Overwritten(this, context.limits().authorBytes());
+    revoked = new RevokedValues(this, context.limits());
   }
 
   long nowUs() {
     return context.storage().nowUs();
   }
 
-  private boolean isSelf(Credential author) {
-    return author.name().equals(context.identity().name());
+  /** See {@link Replicas#afterWaiting}. */
+  long waitedUs() {
+    return context.waitedUs().getAsLong();
+  }
+
+  long wallUs() {
+    return context.storage().wallUs();
+  }
+
+  /**
+   * The clock of kept messages. It is behind no wall clock, so that of values must not follow it
+   * (H6).
+   */
+  HybridClock postClock() {
+    postClock.follow(Math.max(clock.nowUs(), wallUs()) - 1);
+    return postClock;
+  }
+
+  Credential self() {
+    return context.identity().credential();
+  }
+
+  /** Whether that is a credential of this very device. */
+  boolean hasOwnKey(Credential author) {
+    return author.name().equals(self().name()) && Arrays.equals(author.dhKey(), self().dhKey());
   }
 
   Slot slotOf(RecordKind kind, String key) {
@@ -71,6 +85,13 @@ final class Records {
 
   @Nullable Held get(RecordKind kind, String key) {
     return get(slotOf(kind, key));
+  }
+
+  /** The same for a reader, which must not write. */
+  @Nullable Held peek(RecordKind kind, String key) {
+    return shelf.get(slotOf(kind, key)) instanceof Held held && !authors.isRevoked(held.author())
+        ? held
+        : null;
   }
 
   private @Nullable Held get(Slot slot) {
@@ -116,7 +137,7 @@ final class Records {
     if (lackOfRoom(held, replaced, 1) instanceof String reason) {
       throw new Refusal(reason);
     }
-    store(slotOf(held.record()), held);
+    store(slotOf(held.record()), held, replaced);
     return held;
   }
 
@@ -133,21 +154,9 @@ final class Records {
     if (replaced != null && !held.record().beats(replaced.record())) {
       return false;
     }
-    if (replaced != null
-        && isSelf(replaced.author())
-        && revocations.outranks(replaced.record().content(), held.record().content())
-        && restored(replaced, held) instanceof Held again) {
+    if (replaced == null && revoked.clearingOver(slot, held.record()) instanceof Held clearing) {
       cleared = true;
-      store(slot, again);
-      return true;
-    }
-    if (replaced == null && shelf.note(NoteKinds.FLOOR, slot.rest()) instanceof byte[] note) {
-      Reader floor = new Reader(note);
-      long floorUs = floor.id();
-      if (held.record().stamp().timeUs() < floorUs) {
-        cleared = true;
-        return merge(clearing(held.record(), floorUs, floor.remaining() > 0 ? floor.text() : ""));
-      }
+      return merge(clearing);
     }
     if (lackOfRoom(held, replaced, SLACK) instanceof String reason) {
       overflow = reason;
@@ -157,33 +166,21 @@ final class Records {
       warned = true;
       return false;
     }
-    store(slot, held);
+    store(slot, held, replaced);
+    if (!authors.isRevoked(self()) && revoked.correctionOf(slot, held) instanceof Content better) {
+      Held correction = sign(better);
+      if (lackOfRoom(correction, held, SLACK) == null) {
+        cleared = true;
+        store(slot, correction, held);
+      }
+    }
     return true;
   }
 
-  /** This node's own value once more, just after the other. One that has expired is a clearing. */
-  private @Nullable Held restored(Held own, Held other) {
-    Content was = own.record().content();
-    Draft draft = was.draft();
-    long timeUs = other.record().stamp().timeUs();
-    if (!clock.canSucceed(timeUs) || authors.isRevoked(context.identity().credential())) {
-      return null;
+  private void store(Slot slot, Held held, @Nullable Held replaced) {
+    if (replaced != null) {
+      overwritten.onReplaced(slot, replaced, held);
     }
-    long leftS = draft.expires() ? Math.ceilDiv(own.dueUs() - nowUs(), SECOND) : Draft.FOR_EVER;
-    Draft rest =
-        own.record().erased() || own.dueUs() <= nowUs()
-            ? new Draft(draft.key(), NOTHING, true, Draft.FOR_EVER)
-            : new Draft(draft.key(), draft.payload(), draft.clear(), leftS);
-    return sign(
-        new Content(
-            was.kind(),
-            timeUs + 1,
-            rest,
-            KnownRevocations.RESTORED,
-            KnownRevocations.firstTimeUs(was)));
-  }
-
-  private void store(Slot slot, Held held) {
     savedClock.load();
     changed = true;
     shelf.put(slot, held);
@@ -254,51 +251,11 @@ final class Records {
 
   /** X1: its keys are cleared, since a member that was away may hold what it had replaced. */
   private void drop(Credential author) {
-    List<Held> clearings =
-        authors.isRevoked(context.identity().credential()) ? List.of() : clearingsFor(author);
+    List<Held> clearings = authors.isRevoked(self()) ? List.of() : revoked.clearingsFor(author);
     shelf.drop(author);
     clearings.forEach(this::merge);
     changed = true;
     dropped = true;
-  }
-
-  private List<Held> clearingsFor(Credential author) {
-    savedClock.load();
-    List<Held> clearings = new ArrayList<>();
-    long[] roomBytes = {context.limits().authorBytes() / REVOKED_SHARE_DIVISOR};
-    shelf.valuesOf(
-        author,
-        held -> {
-          long timeUs = clearingTimeUs(held.record());
-          if (roomBytes[0] >= 0) {
-            Held clearing = clearing(held.record(), timeUs, author.name());
-            roomBytes[0] -= clearing.record().weight();
-            if (roomBytes[0] >= 0) {
-              return clearings.add(clearing);
-            }
-          }
-          shelf.putNote(
-              NoteKinds.FLOOR,
-              slotOf(held.record()).rest(),
-              new Writer(32).id(timeUs).text(author.name()).toBytes());
-          return true;
-        });
-    return clearings;
-  }
-
-  /**
-   * It has the record's own time, so that it beats and loses to the same values. A time that no
-   * clock follows is lowered, which frees the key.
-   */
-  private long clearingTimeUs(SignedRecord record) {
-    clock.follow(record.stamp().timeUs());
-    return Math.min(record.stamp().timeUs(), clock.nowUs());
-  }
-
-  private Held clearing(SignedRecord record, long timeUs, String revoked) {
-    Draft draft = new Draft(record.draft().key(), NOTHING, true, Draft.FOR_EVER);
-    return sign(
-        new Content(RecordKind.VALUE, timeUs, draft, KnownRevocations.claimantFor(revoked), 0));
   }
 
   /** One for each kind, by its code. */

@@ -138,7 +138,8 @@ public final class Replica {
   public void onLive(LiveRecord live) {
     dropRevoked();
     Credential author = records.authors.check(live.credential());
-    records.merge(new Held(live.record(), author, records.nowUs() - live.ageMs() * MS));
+    records.merge(
+        new Held(live.record(), author, records.nowUs() - records.waitedUs() - live.ageMs() * MS));
   }
 
   /** Some live records were not passed to {@link #onLive}. */
@@ -241,7 +242,8 @@ public final class Replica {
       sweepUs = expiryUs <= nowUs ? nowUs : nowUs + SWEEP_GAP_US;
     }
     long nextUs = Math.min(exchange.advance(failure != null, true), kept.advance());
-    if (failure != null && exchange.hasPulledAll()) {
+    if (failure != null
+        && (exchange.isMember() ? exchange.hasPulledAll() : kept.outsiders.hasPulledAll())) {
       recovered = true;
       nextUs = nowUs;
     }
@@ -250,6 +252,7 @@ public final class Replica {
       nextUs = nowUs;
     }
     nextUs = Math.min(nextUs, reviewOverflow(nowUs));
+    nextUs = Math.min(nextUs, records.overwritten.sweep());
     nextUs = Math.min(nextUs, records.savedClock.saveAnyJump());
     if (records.shelf.removeDamaged()) {
       exchange.onDamage();

@@ -76,7 +76,8 @@ public final class Replicas {
       Consumer<String> warn,
       Consumer<Runnable> afterCommit,
       LongSupplier serials,
-      Predicate<String> mayAsk) {
+      Predicate<String> mayAsk,
+      LongSupplier waitedUs) {
     Identity identity() {
       return device.get();
     }
@@ -91,7 +92,8 @@ public final class Replicas {
           warn,
           afterCommit,
           serials,
-          mayAsk);
+          mayAsk,
+          waitedUs);
     }
   }
 
@@ -103,6 +105,7 @@ public final class Replicas {
   private final Caches caches = new Caches();
   private long lastSerial;
   private long replacements;
+  private long waitedUs;
   private boolean inDoubt;
 
   /** Lines for the operator go to {@code warn}, and are repeated for as long as they are true. */
@@ -128,7 +131,8 @@ public final class Replicas {
             warn,
             unsaid::add,
             () -> ++lastSerial,
-            this::mayAsk);
+            this::mayAsk,
+            () -> waitedUs);
   }
 
   private boolean mayAsk(String device) {
@@ -195,9 +199,18 @@ public final class Replicas {
       context.warn.accept(reason);
       return Optional.of(reason);
     } finally {
+      waitedUs = 0;
       unsaid.clear();
       touched.clear();
     }
+  }
+
+  /**
+   * The work that follows has waited so long for the disk, and whatever it brings has aged
+   * meanwhile.
+   */
+  public void afterWaiting(long durationUs) {
+    waitedUs = durationUs;
   }
 
   /** Whether the last transaction failed in such a way that all of it may have been kept. */

@@ -39,6 +39,12 @@ final class Reply {
   /** A message that is written as its difference from the one before it in a run. */
   static final int NEXT_POST = 7;
 
+  /** It follows {@link #FEED}, with any {@link Feed#caveats}. */
+  static final int CAVEATS = 8;
+
+  /** Tells a device outside the view that this reply may lack earlier messages of an author. */
+  static final int UNSETTLED = 9;
+
   /** A kept message's time left is rounded up to this. */
   static final long LIFE_STEP_US = 100 * MS;
 
@@ -56,8 +62,8 @@ final class Reply {
   private final String asker;
   private final int maxBytes;
 
-  /** Such a one gets no records, and nothing live (H10). */
-  private final boolean isForOutsider;
+  /** Such a one gets no records but tombstones, and nothing live (H10). */
+  final boolean isForOutsider;
 
   private final Writer message = new Writer(256);
   private final Map<Credential, Integer> authors = new HashMap<>();
@@ -78,7 +84,7 @@ final class Reply {
     for (Query query : queries) {
       int differing = 0;
       switch (query) {
-        case Query _ when reply.isForOutsider && !Feeds.covers(query.range()) -> {}
+        case Query _ when reply.isForOutsider && holdsValues(query.range()) -> {}
         case Query.Compare compare -> differing = reply.compare(compare);
         case Query.Follow follow -> reply.full = !reply.feeds(follow).answer(follow);
         case Query.Fetch(Range range, List<Item> held) ->
@@ -91,6 +97,10 @@ final class Reply {
       reply.part(new Writer(4).u8(DONE).number(differing));
     }
     return reply.message.toBytes();
+  }
+
+  private static boolean holdsValues(Range range) {
+    return !Feeds.covers(range) && range.to() > RecordKind.CLAIM.range().to();
   }
 
   private int compare(Query.Compare query) {
@@ -106,7 +116,9 @@ final class Reply {
   private boolean add(Item item, Held held) {
     // The asker goes on after the last position that it got, so a reply never ends within one.
     full = message.size() >= maxBytes && item.position() != lastPosition;
-    if (full || records.authors.isRevoked(held.author())) {
+    if (full
+        || records.authors.isRevoked(held.author())
+        || (isForOutsider && !Keys.isTombstone(held.record().content()))) {
       return !full;
     }
     lastPosition = item.position();

@@ -41,9 +41,13 @@ final class Responder {
     }
   }
 
+  boolean isAsked() {
+    return ask.isComplete() && !queries.isEmpty();
+  }
+
   /** Has the ask answered under its serial number if that is due, and returns when it will be. */
   long answer(LongSupplier nowUs, BiConsumer<Long, List<Query>> reply) {
-    if (!ask.isComplete() || queries.isEmpty()) {
+    if (!isAsked()) {
       return NEVER;
     }
     long beganUs = nowUs.getAsLong();

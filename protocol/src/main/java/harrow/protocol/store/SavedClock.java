@@ -6,6 +6,7 @@ import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
+import org.jspecify.annotations.Nullable;
 
 /** Carries a group's {@link HybridClock} from one run to the next (X2). */
 final class SavedClock {
@@ -16,6 +17,9 @@ final class SavedClock {
   private static final long LOOK_US = 600 * SECOND;
 
   private static final long YEAR_US = 365 * 24 * 3600 * SECOND;
+
+  /** Two wall clocks that are wrong are seldom this close. It allows for an offer's way. */
+  private static final long AGREEMENT_US = 10 * SECOND;
 
   private final HybridClock clock;
   private final Storage storage;
@@ -29,6 +33,13 @@ final class SavedClock {
   private boolean isSaved;
   private long leadUs;
   private long aheadOfWallUs;
+
+  /**
+   * How far the wall clock was ahead of the storage's when another member's last agreed with it.
+   */
+  private @Nullable Long confirmedLeadUs;
+
+  private boolean wasConfirmed;
 
   SavedClock(HybridClock clock, Storage storage, GroupStorage shelf) {
     this.clock = clock;
@@ -48,7 +59,11 @@ final class SavedClock {
       boolean sameBoot = in.id() == shelf.boot() && shelf.boot() != 0;
       long thenUs = in.id();
       aheadOfWallUs = in.id();
+      wasConfirmed = in.skips(1);
       clock.resume(sameBoot ? provedUs : Math.max(provedUs, afterBoot(thenUs)));
+      if (wasConfirmed) {
+        onWallClock(clock.nowUs() - aheadOfWallUs);
+      }
       isSaved = true;
     }
     isOnDisk = isSaved || leadUs != 0;
@@ -56,11 +71,26 @@ final class SavedClock {
     isLoaded = true;
   }
 
-  /** Only the wall clock knows how long the machine was off, and it may have been set meanwhile. */
+  /** Another member's wall clock shows that time. */
+  void onWallClock(long theirsUs) {
+    if (Math.abs(theirsUs - storage.wallUs()) < AGREEMENT_US) {
+      confirmedLeadUs = storage.wallUs() - storage.nowUs();
+    }
+  }
+
+  private boolean isConfirmed() {
+    return confirmedLeadUs != null
+        && Math.abs(storage.wallUs() - storage.nowUs() - confirmedLeadUs) < AGREEMENT_US;
+  }
+
+  /**
+   * Only the wall clock knows how long the machine was off. One that was behind the group's may
+   * have been set right meanwhile, unless another member's showed the same.
+   */
   private long afterBoot(long thenUs) {
     long wallUs = storage.wallUs();
     long offUs = wallUs + aheadOfWallUs - thenUs;
-    boolean wasSet = offUs > YEAR_US || (aheadOfWallUs > 0 && wallUs >= thenUs);
+    boolean wasSet = offUs > YEAR_US || (!wasConfirmed && aheadOfWallUs > 0 && wallUs >= thenUs);
     return wasSet ? wallUs : thenUs + offUs;
   }
 
@@ -73,11 +103,12 @@ final class SavedClock {
       long nowUs = clock.nowUs();
       leadUs = clock.leadUs();
       aheadOfWallUs = nowUs - storage.wallUs();
+      wasConfirmed = isConfirmed();
       shelf.saveClockLead(leadUs);
       shelf.putNote(
           NoteKinds.CLOCK,
           0,
-          new Writer(24).id(shelf.boot()).id(nowUs).id(aheadOfWallUs).toBytes());
+          new Writer(24).id(shelf.boot()).id(nowUs).id(aheadOfWallUs).flag(wasConfirmed).toBytes());
       isOnDisk = true;
       isSaved = true;
     }
@@ -93,6 +124,7 @@ final class SavedClock {
 
   private boolean hasJumped() {
     return !isSaved
+        || (aheadOfWallUs > AGREEMENT_US && wasConfirmed != isConfirmed())
         || Math.abs(clock.leadUs() - leadUs) > JUMP_US
         || Math.abs(clock.nowUs() - storage.wallUs() - aheadOfWallUs) > JUMP_US;
   }

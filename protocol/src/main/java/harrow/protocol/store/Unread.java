@@ -21,6 +21,11 @@ public final class Unread {
 
   private static final long FLOOR_PAGE_BYTES = 32 << 10;
 
+  /**
+   * A reader that has yet to acknowledge more of the messages that are held may get a needless gap.
+   */
+  private static final int MAX_LOOKUPS = 256;
+
   private final String consumer;
   private final @Nullable Cursor resumed;
   private final Had had = new Had();
@@ -155,16 +160,27 @@ public final class Unread {
                 return false;
               }
               load.accept(Had.FeedName.of(feed));
-              return !coversExpired(had.of(Had.FeedName.of(feed)), feed);
+              return feed.lostFileArrival > toldOf
+                  || !coversExpired(kept.posts(), had.of(Had.FeedName.of(feed)), feed);
             },
             maxBytes);
   }
 
   /** Whether a reader with those numbers has lost nothing by the feed's expiries. */
-  static boolean coversExpired(Spans numbers, Feed feed) {
-    return numbers.firstAbsent(feed.extent.ownFromSeq)
-        > Math.max(
+  static boolean coversExpired(Posts posts, Spans numbers, Feed feed) {
+    long lastSeq =
+        Math.max(
             feed.expiredSeq, feed.header.kind() == FeedHeader.Kind.KEYED ? feed.had.last() : 0);
+    long seq = numbers.firstAbsent(feed.extent.ownFromSeq);
+    for (int left = MAX_LOOKUPS;
+        left > 0
+            && seq <= lastSeq
+            && posts.find(feed, seq) instanceof HeldPost held
+            && held.row().dueUs() > posts.records.nowUs();
+        left--) {
+      seq = numbers.firstAbsent(seq + 1);
+    }
+    return seq > lastSeq;
   }
 
   private Cursor loadPlace(ConsumerNotes notes) {

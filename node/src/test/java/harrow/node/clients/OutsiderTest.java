@@ -11,7 +11,6 @@ import harrow.node.store.InlineStore;
 import harrow.node.store.InlineStore.Fault;
 import harrow.protocol.api.Payload;
 import harrow.protocol.store.PostReader;
-import harrow.testing.OpenBug;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -21,8 +20,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Promises still broken to cy, a device that belongs but has no client, and so is in no view. */
-class OpenOutsiderBugsTest {
+/** What is promised to cy, a device that belongs but has no client, and so is in no view. */
+class OutsiderTest {
   private static final int HOUR_S = 3600;
 
   private final Pair net = new Pair();
@@ -52,7 +51,6 @@ class OpenOutsiderBugsTest {
   }
 
   @Test
-  @OpenBug(id = "B731", failsWith = "after its replacement")
   void aReplacedMessageDoesNotFollowItsReplacement() {
     net.cutOff.add(cy);
     keep("go", HOUR_S, "order");
@@ -77,7 +75,6 @@ class OpenOutsiderBugsTest {
   }
 
   @Test
-  @OpenBug(id = "B732", failsWith = "what it is owed")
   void soDoesOneWhoseDiskWasEmptied() {
     assertFetchesAfterRestart(false);
   }
@@ -91,7 +88,6 @@ class OpenOutsiderBugsTest {
   }
 
   @Test
-  @OpenBug(id = "B733", failsWith = "five minutes with room")
   void aDiskThatHasRoomAgainIsNoLongerCalledFull() {
     disks.get("cy").fault = Fault.FULL;
     keep("order", HOUR_S, "");

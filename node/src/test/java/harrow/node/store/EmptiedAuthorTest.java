@@ -1,0 +1,83 @@
+package harrow.node.store;
+
+import static harrow.protocol.station.Agenda.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import harrow.protocol.kept.MessageId;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a node sends alone, from a disk that has lost its earlier messages (H1, H6). */
+class EmptiedAuthorTest extends KeptCamp {
+  @Test
+  void aBriefReplacementFromAnEmptiedDiskStands() throws IOException {
+    deliver(ana, send(ana, "go", HOUR_S, "order"), bo);
+    empty(ana, SECOND);
+    send(ana, "cancel", 3, "order");
+    camp.settle();
+    camp.link(ana, bo, cy);
+    camp.settle();
+    assertThat(held(bo)).as("after its replacement").isEmpty();
+  }
+
+  @Test
+  void anEmptiedDiskThatSendsAloneKeepsItsOrder() throws IOException {
+    deliver(ana, send(ana, "go"), bo);
+    empty(ana, SECOND);
+    send(ana, "cancel");
+    camp.link(bo, ana, cy);
+    camp.settle();
+    assertThat(told(cy)).as("the author's order").containsExactly("go", "cancel");
+  }
+
+  @Test
+  void aMessageThatIsSignedAgainKeepsItsPlace() throws IOException {
+    var _ = sendUnderAnOldTombstone();
+    assertThat(held(bo)).as("both have come").containsExactlyInAnyOrder("new", "next");
+    assertThat(held(bo)).as("the author's order").containsExactly("new", "next");
+  }
+
+  @Test
+  void aMessageThatIsSignedAgainKeepsItsReceipts() throws IOException {
+    MessageId id = sendUnderAnOldTombstone();
+    assertThatCode(() -> tally(ana, id))
+        .as("the id that its sender was given")
+        .doesNotThrowAnyException();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, HOUR_S})
+  void aReplacementStandsThroughASlowClockAndAReboot(int keepS) throws IOException {
+    deliver(ana, send(ana, "go", HOUR_S, "order"), bo);
+    deliver(ana, send(ana, "first"), bo);
+    camp.runFor(SECOND);
+    empty(ana, -600 * SECOND);
+    send(ana, "cancel", keepS, "order");
+    send(ana, "second");
+    camp.settle();
+    ana.reboot();
+    meet(List.of(ana, bo, cy), List.of());
+    camp.link(bo, ana, cy);
+    camp.settle();
+    assertThat(List.of(held(ana), held(bo), told(cy)))
+        .allSatisfy(
+            words -> assertThat(words).doesNotContain("go").containsSubsequence("first", "second"));
+  }
+
+  private MessageId sendUnderAnOldTombstone() throws IOException {
+    send(ana, "old", HOUR_S, "position");
+    send(ana, "withdrawn", 2, "position");
+    camp.link(ana, bo);
+    camp.settle();
+    empty(ana, -600 * SECOND);
+    MessageId id = send(ana, "new", HOUR_S, "position").id("ana");
+    send(ana, "next");
+    camp.link(ana, bo);
+    camp.settle();
+    return id;
+  }
+}

@@ -1,0 +1,97 @@
+package harrow.node.store;
+
+import static harrow.protocol.station.Agenda.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.node.store.Camp.Node;
+import harrow.protocol.api.Payload;
+import harrow.protocol.api.Priority;
+import harrow.protocol.kept.Body;
+import harrow.protocol.store.PostReader;
+import harrow.protocol.store.PostWriter;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** How old a kept message is said to be, and who is told of its expiry (H9). */
+class ExpiryTest extends KeptCamp {
+  @Test
+  void whatHasExpiredWhileItsHolderWasOffPassesAsFreshNowhere() {
+    deliver(ana, send(ana, "order"), bo);
+    ana.kill();
+    bo.kill();
+    skip(24 * HOUR_S);
+    bo.reboot();
+    meet(List.of(ana, bo, cy), List.of());
+    camp.link(bo, cy);
+    camp.settle();
+    assertThat(List.of(leftUs(bo), leftUs(cy))).containsOnly(0L);
+  }
+
+  @Test
+  void aFastClockAloneAgesNothing() {
+    send(ana, "order");
+    bo.wallErrorUs = Camp.YEAR_US;
+    camp.link(ana, bo, cy);
+    camp.settle();
+    assertThat(List.of(leftUs(ana), leftUs(bo))).allMatch(us -> us > (HOUR_S - 10) * SECOND);
+  }
+
+  @Test
+  void aWaitForTheDiskCounts() {
+    var live = send(ana, "order");
+    var job =
+        new Job<>(
+                true,
+                store -> {
+                  deliver(ana, live, store.of(Camp.GROUP));
+                  return true;
+                },
+                _ -> {})
+            .timedBy(() -> camp.nowUs);
+    camp.nowUs += 600 * SECOND;
+    Job.runAll(bo.replicas, List.of(job), _ -> {});
+    assertThat(leftUs(bo)).isEqualTo((HOUR_S - 600) * SECOND);
+  }
+
+  private static long leftUs(Node node) {
+    return ((PostReader.Message) after(node, null).entries().getLast()).leftUs();
+  }
+
+  @Test
+  void aDeviceThatWasAwayForLongIsToldOfAGap() {
+    send(ana, "order");
+    skip(HOUR_S);
+    skip(8 * 24 * HOUR_S);
+    camp.link(ana, bo, cy);
+    camp.settle();
+    assertThat(told(bo)).as("after eight days").containsExactly("gap [ana]");
+  }
+
+  @Test
+  void aFileThatExpiresBeforeItIsWholeIsAGapEvenToWhoeverHadItsMessage() {
+    var upload = new PostWriter.Upload(1, "map");
+    var live =
+        ana.with(replica -> {
+          PostWriter writer = replica.kept().writer();
+          long bytes = writer.upload(upload, 0, new byte[40_000], 5);
+          return writer.send(
+              new Body(new Payload(new byte[1], false), 5, "", null),
+              Priority.NORMAL,
+              new PostWriter.Manifest(upload, "map", bytes, new byte[32]));
+        });
+    deliver(ana, live, ana);
+    deliver(ana, live, bo);
+    camp.settle();
+    assertThat(unread(bo)).containsExactly("gap [ana]");
+    assertThat(unread(ana)).isEmpty();
+  }
+
+  @Test
+  void aMessageThatIsStillToBeReadIsNoGap() {
+    var lasting = send(ana, "lasting", HOUR_S, "one");
+    bo.tell(replica -> deliver(ana, lasting, replica));
+    deliver(ana, send(ana, "brief", 3, "other"), bo);
+    camp.settle();
+    assertThat(unread(bo)).containsExactly("lasting");
+  }
+}

@@ -1,0 +1,115 @@
+package harrow.protocol.store;
+
+import static harrow.protocol.station.Agenda.SECOND;
+
+import harrow.crypto.Credential;
+import harrow.protocol.api.Payload;
+import harrow.protocol.wire.Reader;
+import harrow.protocol.wire.Writer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides what takes the place of a revoked device's values (X1). An honest value that was put
+ * after the revocation stands again. An earlier one may have been rightly replaced before the
+ * device was lost, so its key is cleared, and the clearing carries it.
+ */
+record RevokedValues(Records records, Limits limits) {
+  /**
+   * The clearings for one revoked author weigh at most this fraction of a share. They are kept for
+   * good, so a thief that had invented keys would otherwise use up every honest member's room. Each
+   * further key gets only a note of its time, and is cleared if an older value ever comes.
+   */
+  private static final int SHARE_DIVISOR = 4;
+
+  private static final Payload NOTHING = new Payload(new byte[0], true);
+
+  List<Held> clearingsFor(Credential author) {
+    records.savedClock.load();
+    List<Held> clearings = new ArrayList<>();
+    long[] roomBytes = {limits.authorBytes() / SHARE_DIVISOR};
+    records.shelf.valuesOf(
+        author,
+        held -> {
+          Slot slot = records.slotOf(held.record());
+          if (records.hasOwnKey(author)) {
+            // This very device has been issued again, as at the end of its deputy.
+            records.overwritten.add(slot, held);
+          }
+          long timeUs = clearingTimeUs(held.record());
+          boolean hidesOwn = records.overwritten.own(slot) != null;
+          if (roomBytes[0] >= 0 || hidesOwn) {
+            Held clearing = clearing(held.record(), timeUs, author.name());
+            roomBytes[0] -= clearing.record().weight();
+            if (roomBytes[0] >= 0 || hidesOwn) {
+              return clearings.add(clearing);
+            }
+          }
+          byte[] floor = new Writer(32).id(timeUs).text(author.name()).toBytes();
+          records.shelf.putNote(NoteKinds.FLOOR, slot.rest(), floor);
+          return true;
+        });
+    return clearings;
+  }
+
+  /** The clearing for a key that has only a note, if that record is older than the note. */
+  @Nullable Held clearingOver(Slot slot, SignedRecord record) {
+    if (!(records.shelf.note(NoteKinds.FLOOR, slot.rest()) instanceof byte[] note)) {
+      return null;
+    }
+    Reader floor = new Reader(note);
+    long floorUs = floor.id();
+    return record.stamp().timeUs() < floorUs
+        ? clearing(record, floorUs, floor.remaining() > 0 ? floor.text() : "?")
+        : null;
+  }
+
+  /**
+   * It has the record's own time, so that it beats and loses to the same values. A time that no
+   * clock follows is lowered, which frees the key.
+   */
+  private long clearingTimeUs(SignedRecord record) {
+    records.clock.follow(record.stamp().timeUs());
+    return Math.min(record.stamp().timeUs(), records.clock.nowUs());
+  }
+
+  private Held clearing(SignedRecord record, long timeUs, String revoked) {
+    return records.sign(new StandIn(revoked, timeUs, 0).at(timeUs, nothingAt(record)));
+  }
+
+  private static Draft nothingAt(SignedRecord record) {
+    return new Draft(record.draft().key(), NOTHING, true, Draft.FOR_EVER);
+  }
+
+  /** What is to follow a record that has just been stored, if this node knows of a later value. */
+  @Nullable Content correctionOf(Slot slot, Held stored) {
+    long timeUs = stored.record().stamp().timeUs();
+    if (!(StandIn.of(stored) instanceof StandIn top)
+        || records.authors.revoked().isEmpty()
+        || !records.clock.canSucceed(timeUs)) {
+      return null;
+    }
+    long latestUs = Math.max(records.overwritten.latestUs(slot), top.putUs());
+    if (!(records.overwritten.own(slot) instanceof Held own) || StandIn.putUs(own) < latestUs) {
+      // The key stays empty until the author of that later value hears of this.
+      return top.isRestored() && latestUs > top.putUs()
+          ? StandIn.restored(latestUs).at(timeUs + 1, nothingAt(stored.record()))
+          : null;
+    }
+    long putUs = StandIn.putUs(own);
+    if (putUs == top.putUs() && !(top.isRestored() && stored.record().draft().clear())) {
+      return null;
+    }
+    boolean stands =
+        top.isRestored()
+            || putUs > top.voidUs()
+            || (putUs == top.voidUs() && top.device().equals(own.author().name()))
+            || records.revocations.knownSinceUs(top.device()) < putUs;
+    Draft was = own.record().draft();
+    long leftS =
+        was.expires() ? Math.ceilDiv(own.dueUs() - records.nowUs(), SECOND) : Draft.FOR_EVER;
+    return (stands ? StandIn.restored(putUs) : new StandIn(top.device(), top.voidUs(), putUs))
+        .at(timeUs + 1, new Draft(was.key(), was.payload(), !stands, leftS));
+  }
+}
