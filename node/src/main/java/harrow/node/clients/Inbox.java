@@ -27,6 +27,7 @@ final class Inbox extends PageFeed<PostReader.Page<Cursor>> {
   private final Session session;
   private Unread unread;
   private int counted;
+  private boolean doubtsGap;
 
   /** The marks of the unacknowledged live copies whose signatures could not be checked. */
   private final SequencedMap<MessageId, Digest> unchecked = new LinkedHashMap<>();
@@ -133,7 +134,12 @@ final class Inbox extends PageFeed<PostReader.Page<Cursor>> {
   @Override
   boolean onPage(PostReader.Page<Cursor> page) {
     handed = new Had();
-    if (!Objects.equals(readIn, desk.openView(group)) || clients().isEmpty()) {
+    // A gap may be for what has come live while the read waited for the disk.
+    doubtsGap =
+        !doubtsGap
+            && !told.isEmpty()
+            && page.entries().stream().anyMatch(PostReader.Gap.class::isInstance);
+    if (!Objects.equals(readIn, desk.openView(group)) || doubtsGap || clients().isEmpty()) {
       keepToBudget();
       return true;
     }

@@ -1,9 +1,11 @@
 package harrow.node.store;
 
 import static harrow.protocol.station.Agenda.SECOND;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harrow.node.store.Camp.Node;
 import harrow.protocol.api.Payload;
 import harrow.protocol.api.Priority;
 import harrow.protocol.kept.Body;
@@ -117,5 +119,52 @@ class AuthorOrderTest extends KeptCamp {
     camp.link(ana, bo, cy);
     camp.runFor(30 * SECOND);
     assertThat(told(cy)).containsExactly("there");
+  }
+
+  @Test
+  void aReaderThatComesAfterASplitGetsNoneOfItsDisorder() {
+    send(ana, "go");
+    overtake("cancel");
+    camp.runFor(20 * SECOND);
+    camp.link(ana, bo, cy);
+    camp.settle();
+    assertThat(told(bo)).containsExactly("go", "cancel");
+  }
+
+  @Test
+  void aNodeThatLeavesItsViewHasAskedNobody() {
+    camp.settle();
+    send(ana, "go");
+    overtake("cancel");
+    bo.replicas.transact(() -> bo.replicas.leave(Camp.GROUP));
+    camp.runFor(20 * SECOND);
+    assertThat(told(bo)).isEmpty();
+    skip(300);
+    assertThat(told(bo)).containsExactly("cancel");
+  }
+
+  @Test
+  void anAbsentAuthorsMessageIsAwaitedOnItsWayAroundANewcomer() {
+    Node di = camp.node("di");
+    meet(List.of(ana, bo, cy, di), List.of());
+    deliver(ana, send(ana, "go"), di);
+    overtake("cancel");
+    ana.kill();
+    Node newcomer = camp.node("newcomer");
+    meet(List.of(cy, bo, di, newcomer), List.of());
+    // The way around leads through cy, which the message takes long to reach.
+    cy.tamper = piece -> new String(piece, ISO_8859_1).contains("\2go") ? new byte[0] : piece;
+    camp.link(di, newcomer, bo);
+    camp.link(newcomer, cy);
+    camp.runFor(25 * SECOND);
+    assertThat(told(bo)).isEmpty();
+    cy.tamper = piece -> piece;
+    camp.runFor(60 * SECOND);
+    assertThat(told(bo)).containsExactly("go", "cancel");
+  }
+
+  private void overtake(String text) {
+    var live = send(ana, text);
+    bo.tell(replica -> deliver(ana, live, replica));
   }
 }

@@ -216,6 +216,7 @@ class KeptExchangeTest extends KeptCamp {
     camp.cut(bo, cy);
     ana.start();
     meet(List.of(ana, bo, cy), List.of());
+    assertThat(told(cy)).containsExactly("one", "three");
     camp.link(ana, cy);
     camp.settle();
 

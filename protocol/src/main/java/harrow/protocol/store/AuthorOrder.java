@@ -44,6 +44,9 @@ final class AuthorOrder {
     /** Whether an older build has answered, so that there will be no listing. */
     boolean unlisted;
 
+    /** Whether nobody within reach has the predecessor. An order that is given is for good. */
+    boolean awaitsReader;
+
     /** Whether the listing may lack messages to which this device has yet to be added (H11). */
     boolean mayBeLeftOut;
 
@@ -69,6 +72,7 @@ final class AuthorOrder {
   private final Feeds feeds;
   private final Arrivals arrivals;
   private final Omissions omissions;
+  private final FarHolders farHolders;
 
   /** The time of each author's latest message that has been let through. */
   private final Map<String, Long> releasedUs = new HashMap<>();
@@ -88,6 +92,7 @@ final class AuthorOrder {
       Feeds feeds,
       Arrivals arrivals,
       Omissions omissions,
+      FarHolders farHolders,
       Consumer<String> beforeHole) {
     this.beforeHole = beforeHole;
     this.self = self;
@@ -96,6 +101,7 @@ final class AuthorOrder {
     this.feeds = feeds;
     this.arrivals = arrivals;
     this.omissions = omissions;
+    this.farHolders = farHolders;
     rows = records.shelf.posts();
     feeds.all().forEach(feed -> releasedUs.merge(feed.author.name(), feed.releasedUs, Math::max));
     for (long key : rows.feedsWithWaiting()) {
@@ -109,6 +115,7 @@ final class AuthorOrder {
     long askUs = records.nowUs() + patienceUs;
     Wait wait = waits.computeIfAbsent(author, _ -> new Wait());
     wait.askUs = wait.askUs == 0 ? askUs : wait.askUs;
+    wait.awaitsReader = false;
     wait.sinceView = reach.view();
     stirred.add(author);
   }
@@ -176,6 +183,25 @@ final class AuthorOrder {
     stirred.add(self);
   }
 
+  /** Whether the last offer to outsiders had all that this node has or awaits of that author. */
+  boolean isSettled(String author) {
+    return !(waits.get(author) instanceof Wait wait && !wait.awaitsReader)
+        && !reach.outsiders.hasNews();
+  }
+
+  /** A client is reading, so what waited only for lack of one goes now. */
+  void onReader() {
+    for (Map.Entry<String, Wait> each : List.copyOf(waits.entrySet())) {
+      if (each.getValue().awaitsReader) {
+        releaseSome(each.getKey(), each.getValue(), true);
+      }
+    }
+  }
+
+  boolean awaitsMessages() {
+    return waits.values().stream().anyMatch(wait -> !wait.awaitsReader);
+  }
+
   boolean isWaiting() {
     return !waits.isEmpty();
   }
@@ -227,17 +253,30 @@ final class AuthorOrder {
       wait.sinceView = reach.view();
     }
     // A member may never vouch to an outsider, whose wait then ends just before an expiry (H10).
-    long endUs = reach.outsiders.isFetching() ? rows.firstDueUsOfWaiting(author) - SECOND : NEVER;
+    long endUs = reach.outsiders.areSpent() ? rows.firstDueUsOfWaiting(author) - SECOND : NEVER;
     boolean hasAll =
         nowUs >= endUs
             || (reach.hasAllOf(author, wait.sinceView)
                 && !omissions.awaits(author)
-                && (present || author.equals(self) || reach.isSteady()));
+                && (present
+                    || author.equals(self)
+                    || (reach.isSteady() && !farHolders.mayHave(author))));
+    boolean givesUp = hasAll && !present && !author.equals(self);
+    if (givesUp) {
+      endUs = rows.firstDueUsOfWaiting(author) - SECOND;
+      hasAll = nowUs >= endUs;
+    }
     if ((stirred.remove(author)
             || (wait.feed != null && isNext(wait, releasedUs(author), wait.timeUs, hasAll)))
         && releaseSome(author, wait, hasAll)) {
       return nowUs;
     }
+    if (givesUp
+        && !wait.awaitsReader
+        && wait.feed != null) { // Any client that is attached reads after a change.
+      feeds.touch(wait.feed);
+    }
+    wait.awaitsReader = givesUp;
     if (!present || !(wait.feed instanceof Feed feed)) {
       return endUs > nowUs ? endUs : NEVER;
     }

@@ -105,7 +105,7 @@ final class FeedReply {
     if (feed.caveats() != 0 && !lacking.isEmpty()) {
       reply.part(new Writer(2).u8(Reply.CAVEATS).u8(feed.caveats()));
     }
-    if (reply.isForOutsider && posts.order.isWaiting(feed.author.name())) {
+    if (reply.isForOutsider && !posts.order.isSettled(feed.author.name())) {
       reply.part(new Writer(1).u8(Reply.UNSETTLED));
     }
 

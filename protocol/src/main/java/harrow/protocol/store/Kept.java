@@ -70,7 +70,14 @@ public final class Kept {
   private boolean hasCaughtUp;
 
   private boolean hasHadOffers;
+
+  /**
+   * Whether it takes and gives none of its own messages, or has done so, while some are {@link
+   * Provisional}.
+   */
   private boolean withholdsOwn;
+
+  private boolean hasRefusedOwn;
 
   Kept(Replicas.Context context, Records records, Exchange exchange) {
     this.context = context;
@@ -85,6 +92,7 @@ public final class Kept {
     @Override
     public void onReceipt(Digest feed, long askedSeq, Receipt receipt) {
       receipts().onReceipt(feed, askedSeq, receipt);
+      posts().farHolders.onReceipt(feed, receipt);
     }
 
     @Override
@@ -96,8 +104,13 @@ public final class Kept {
 
     @Override
     public @Nullable Listing answer(Listing.Question question) {
-      try {
-        return Listing.of(posts(), context.identity().name(), question, hasCaughtUp);
+      try { // The echo has passed this node without its own earlier messages.
+        boolean cannotTell = hasRefusedOwn && !hasCaughtUp;
+        return Listing.of(
+            posts(),
+            context.identity().name(),
+            cannotTell ? new Listing.Question(question.asker(), 0, 0) : question,
+            hasCaughtUp);
       } catch (StorageFailure _) {
         // The asker must hear of it, and a failed transaction would say nothing.
         return null;
@@ -140,6 +153,7 @@ public final class Kept {
         && provisional.includeAnEarlierRuns()
         && (!exchange.hasCompany() || exchange.mayBringMessages())) {
       withholdsOwn = true;
+      hasRefusedOwn = true;
       return false;
     }
     boolean moved = provisional.catchUp() || withholdsOwn;
@@ -329,7 +343,12 @@ public final class Kept {
 
     long nextUs = Math.min(reach.dueUs(), polls.advance(posts.feeds));
     nextUs = Math.min(nextUs, outsiders.advance());
-    hasCaughtUp = hasCaughtUp || (exchange.hasCompany() && reach.hasGathered(reach.view()));
+    hasCaughtUp =
+        hasCaughtUp
+            || (exchange.hasCompany()
+                && !withholdsOwn
+                && !reach.hasMissed()
+                && reach.hasGathered(reach.view()));
     if (posts.feeds.all().isEmpty()) {
       return nextUs;
     }
@@ -373,7 +392,7 @@ public final class Kept {
               new Summary(
                   posts.feeds.messages(),
                   posts.feeds.bytes(),
-                  arrivals.lastUnread() > arrivals.read(),
+                  arrivals.lastUnread() > arrivals.read() || posts.order.isWaiting(),
                   receipts.isSoleHolder()));
     }
   }

@@ -79,6 +79,14 @@ final class Outsiders {
     return gives || partners.stream().allMatch(Partner::hasGivenAll);
   }
 
+  boolean areSpent() {
+    return isFetching() && partners.stream().allMatch(Partner::isSpent);
+  }
+
+  boolean hasNews() {
+    return hasNews;
+  }
+
   void onChanged() {
     hasNews = true;
   }
@@ -162,7 +170,7 @@ final class Outsiders {
   private boolean holdsAllFor(String outsider) {
     Posts posts = kept.posts();
     return !hasNews
-        && !posts.order.isWaiting()
+        && !posts.order.awaitsMessages()
         && kept.reach.hasAll()
         && posts.feeds.all().stream()
             .allMatch(feed -> posts.mayHold(feed) || !isFor(feed, outsider));

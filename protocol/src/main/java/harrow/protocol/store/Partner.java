@@ -113,10 +113,12 @@ final class Partner {
 
   /** Whether it has said that it has all that its view holds, and has given that (H10). */
   boolean hasGivenAll() {
-    return !mayBringMessages()
-        && !pull.wasUnsettled
-        && pulling != null
-        && pulling.gathered() == Gathered.RECORDS;
+    return isSpent() && pulling != null && pulling.gathered() == Gathered.RECORDS;
+  }
+
+  /** Whether it has given all that it holds itself. */
+  boolean isSpent() {
+    return !mayBringMessages() && !pull.wasUnsettled;
   }
 
   /** That of one kind in the last offer for which a pull has begun. */

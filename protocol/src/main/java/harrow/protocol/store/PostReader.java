@@ -114,6 +114,7 @@ public final class PostReader {
       ToLongFunction<Feed> lastLost,
       Predicate<Feed> missed,
       long maxBytes) {
+    posts.order.onReader();
     Arrivals arrivals = posts.arrivals;
     long after = Math.max(arrivals.resolve(from), unreadOnly ? arrivals.read() : 0);
     LongFunction<Cursor> cursorAt =

@@ -35,6 +35,7 @@ final class Posts {
   final Arrivals arrivals;
   final AuthorOrder order;
   final Keys keys;
+  final FarHolders farHolders;
   final Provisional provisional;
   final Amendments amendments;
   final Omissions omissions;
@@ -64,11 +65,19 @@ final class Posts {
         new Feeds(records, new Entitlement(records, belonging, reach.outsiders), context.limits());
     arrivals = new Arrivals(records.shelf);
     keys = new Keys(records);
+    farHolders = new FarHolders(this, reach);
     amendments = new Amendments(context, this);
     omissions = new Omissions(context.identity().name(), this, reach);
     order =
         new AuthorOrder(
-            context.identity().name(), records, reach, feeds, arrivals, omissions, this::raiseGaps);
+            context.identity().name(),
+            records,
+            reach,
+            feeds,
+            arrivals,
+            omissions,
+            farHolders,
+            this::raiseGaps);
     dueUs = rows.nextDueUs();
     records.savedClock.load();
     feeds.all().forEach(feed -> records.postClock().follow(feed.latestUs));
@@ -331,6 +340,7 @@ final class Posts {
     long nowUs = records.nowUs();
     owesOffer |= amendments.advance();
     long nextUs = Math.min(omissions.advance(), order.advance());
+    nextUs = Math.min(nextUs, farHolders.takeDueUs());
     nextUs = feeds.notes.sweep() ? nowUs : nextUs;
     dueUs = Math.min(dueUs, order.takeDueUs());
     if (nowUs >= Math.max(dueUs, sweepUs)) {

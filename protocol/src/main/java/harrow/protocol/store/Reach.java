@@ -23,6 +23,9 @@ final class Reach {
   /** A start or a crash can leave members that are within reach in other views for this long. */
   private static final long MERGE_US = 5 * SECOND;
 
+  /** A node that is in no view has asked nobody, and members call it only after a while (H10). */
+  private static final long CALL_US = 300 * SECOND;
+
   final ReceiptPolls polls;
   final Outsiders outsiders;
   private final Records records;
@@ -49,7 +52,12 @@ final class Reach {
     this.exchange = exchange;
     this.polls = polls;
     this.belonging = belonging;
-    steadyUs = records.nowUs() + MERGE_US;
+    onLeft();
+  }
+
+  void onLeft() {
+    members = Set.of();
+    steadyUs = records.nowUs() + CALL_US;
   }
 
   void onView() {
@@ -59,7 +67,7 @@ final class Reach {
   void onNeighbours() {
     Set<String> latest = Set.copyOf(exchange.view().members());
     // Members that come and go all the time must not put it off for ever.
-    if ((members.isEmpty() || !latest.containsAll(members)) && isSteady()) {
+    if (members.isEmpty() || (!latest.containsAll(members) && isSteady())) {
       steadyUs = records.nowUs() + MERGE_US;
     }
     members = latest;
@@ -97,7 +105,7 @@ final class Reach {
 
   /** Whether those that are not in the view have had the time to be. */
   boolean isSteady() {
-    return records.nowUs() >= steadyUs;
+    return records.nowUs() >= steadyUs || outsiders.isFetching();
   }
 
   /** Whether every member has given what it held in that view or a later one. */
@@ -107,7 +115,13 @@ final class Reach {
             && members.containsAll(belonging.get().present().keySet()));
   }
 
-  /** The same, and this node has taken all of it that is that author's. */
+  boolean hasMissed() {
+    return missed;
+  }
+
+  /**
+   * Whether {@link #hasGathered} holds, and this node has taken all of it that is that author's.
+   */
   boolean hasAllOf(String author, long sinceView) {
     return records.nowUs() >= newViewUs
         && !missed
@@ -116,7 +130,7 @@ final class Reach {
   }
 
   boolean mayHaveUnknownFeeds() {
-    return exchange.partners().stream().anyMatch(Partner::mayHaveUnknownFeeds);
+    return missed || exchange.partners().stream().anyMatch(Partner::mayHaveUnknownFeeds);
   }
 
   /** Whether {@link #hasAllOf} holds for all authors, in the present view. */

@@ -213,7 +213,7 @@ final class ReceiptPolls {
           Poll poll = each.getValue();
           Spans had = feeds.find(poll.feed) instanceof Feed feed ? feed.had : new Spans();
           boolean due = had.contains(poll.seq) || records.nowUs() >= poll.dueUs;
-          if (due && !had.isEmpty() && poll.from != null) {
+          if (due && poll.from != null) {
             Writer out = new Writer(128).id(each.getKey());
             Receipt.sign(me, poll.feed, had, poll.seq).write(out);
             poll.from.send(Piece.Topic.ANSWER, 0, out.toBytes());

@@ -163,6 +163,7 @@ public final class Replica {
     reported = Gathered.NOTHING;
     reportedOthersClocks = false;
     exchange.onLeft();
+    kept.reach.onLeft();
   }
 
   public void onNeighbours(Bulk.View view, List<Neighbour> neighbours) {
