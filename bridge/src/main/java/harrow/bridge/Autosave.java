@@ -26,7 +26,7 @@ final class Autosave {
   /** After a batch the disk rests so many times as long, since the node's store shares it. */
   private static final int REST_FACTOR = 4;
 
-  private record Revision(Session session, long number) {}
+  private record Revision(Session session, long number, List<String> groups) {}
 
   private record Batch(
       Map<String, Revision> revisions,
@@ -113,9 +113,10 @@ final class Autosave {
   private void begin() {
     Map<String, Revision> revisions = new HashMap<>();
     List<SavedSession> changed = new ArrayList<>();
+    List<String> groups = broker.groups();
     for (Session session : broker.sessions().all()) {
       if (session.isStored()) {
-        Revision revision = new Revision(session, session.revision());
+        Revision revision = new Revision(session, session.revision(), groups);
         revisions.put(session.clientId, revision);
         if (!revision.equals(saved.get(session.clientId))) {
           changed.add(broker.sessions().copy(session));

@@ -334,7 +334,7 @@ public final class Bridge implements AutoCloseable {
   }
 
   private void onFollowed(KeptEvent event) {
-    broker.cursors().on(event);
+    broker.onFollowed(event);
   }
 
   private void on(StoreEvent event) {

@@ -214,6 +214,12 @@ final class Broker {
     }
   }
 
+  /** Takes what {@link Groups#follow} tells. */
+  void onFollowed(KeptEvent event) {
+    cursors.on(event);
+    refill.on(event);
+  }
+
   private void passOnOwn(String id, Dated kept) {
     if (cursors.isFirst(id)) {
       kept.at(nowMs()).ifPresent(publication -> sessions.offerKept(publication, id));

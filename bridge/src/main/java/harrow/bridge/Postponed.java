@@ -2,6 +2,7 @@ package harrow.bridge;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -9,7 +10,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
-import java.util.stream.Collectors;
 
 /**
  * The ids of the kept messages for which one session has had no room. The node's disk has them.
@@ -33,6 +33,9 @@ final class Postponed {
 
   /** By the id that they come after. */
   private final Map<String, List<Inbox.Owed>> followers = new HashMap<>();
+
+  /** With their groups. Nothing waits for them. */
+  private final Map<String, String> lacking = new LinkedHashMap<>();
 
   private long followerBytes;
   private long bytesAtHand;
@@ -82,6 +85,21 @@ final class Postponed {
     return freed;
   }
 
+  /** The disk lacks it. Returns whether that is news. */
+  boolean noteLacking(String group, String id) {
+    return lacking.size() >= MOST || lacking.put(id, group) == null;
+  }
+
+  void onFound(String id) {
+    lacking.remove(id);
+  }
+
+  /** Postpones again those that the disks of these groups lacked, and gives the others up. */
+  void seekAgain(Set<String> groups) {
+    lacking.values().retainAll(groups);
+    lacking.forEach((id, group) -> add(group, id, Optional.empty()));
+  }
+
   Optional<Dated> atHand(String id) {
     return Optional.ofNullable(atHand.get(id));
   }
@@ -107,6 +125,10 @@ final class Postponed {
   }
 
   Map<String, List<String>> copy() {
-    return groups().stream().collect(Collectors.toMap(g -> g, g -> List.copyOf(of(g))));
+    Map<String, List<String>> copy = new HashMap<>();
+    lacking.forEach((id, group) -> copy.computeIfAbsent(group, _ -> new ArrayList<>()).add(id));
+    byGroup.forEach(
+        (group, ids) -> copy.computeIfAbsent(group, _ -> new ArrayList<>()).addAll(ids));
+    return copy;
   }
 }

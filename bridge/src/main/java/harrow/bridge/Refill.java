@@ -1,5 +1,6 @@
 package harrow.bridge;
 
+import harrow.client.KeptEvent;
 import harrow.client.KeptMessage;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -9,6 +10,15 @@ import java.util.function.LongSupplier;
 
 /** Reads from the node's disk what sessions have {@link Postponed}, once they have room for it. */
 final class Refill {
+  /** Twice the time in which a node catches up once its disk has room. */
+  private static final long CATCH_UP_MS = 600_000;
+
+  private static final long SEEK_MS = 5000;
+
+  /** The groups whose disk has failed, and may yet get what it lacks. */
+  private final Map<String, Long> doubtedUntilMs = new HashMap<>();
+
+  private long seekAtMs = Long.MIN_VALUE;
   private final Groups groups;
   private final Sessions sessions;
   private final LongSupplier clock;
@@ -20,7 +30,21 @@ final class Refill {
     this.sessions = sessions;
   }
 
+  void on(KeptEvent event) {
+    if (event instanceof KeptEvent.Failed failed) {
+      doubtedUntilMs.put(failed.group(), Long.MAX_VALUE);
+    } else if (event instanceof KeptEvent.UpToDate sound) {
+      doubtedUntilMs.replace(sound.group(), Long.MAX_VALUE, clock.getAsLong() + CATCH_UP_MS);
+    }
+  }
+
   void tick() {
+    long nowMs = clock.getAsLong();
+    if (nowMs >= seekAtMs) {
+      seekAtMs = nowMs + SEEK_MS;
+      doubtedUntilMs.values().removeIf(untilMs -> untilMs < nowMs);
+      sessions.all().forEach(session -> session.postponed.seekAgain(doubtedUntilMs.keySet()));
+    }
     sessions.all().stream()
         .filter(session -> !session.inbox.isBehind())
         .flatMap(session -> session.postponed.groups().stream())

@@ -142,6 +142,7 @@ final class Session {
       return false;
     }
     offer(publication, Optional.of(id), () -> false);
+    postponed.onFound(id);
     endPostponement(publication.group(), id);
     return true;
   }
@@ -158,7 +159,7 @@ final class Session {
           || (left.isPresent() && !refill(left.get(), id))) {
         break;
       }
-      lost |= held.isEmpty();
+      lost |= held.isEmpty() && postponed.noteLacking(group, id);
       endPostponement(group, id);
     }
     if (lost) {

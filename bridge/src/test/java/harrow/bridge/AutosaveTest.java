@@ -205,6 +205,36 @@ class AutosaveTest {
   }
 
   @Test
+  void oneThatAFullDiskLacksIsSoughtAgain() throws IOException {
+    chosen = false;
+    start();
+    rig.say(STORED + "8206 0001 000167 01" + "e000");
+    live("order", true);
+    stop();
+    start();
+    rig.broker.onFollowed(new KeptEvent.Failed("g", "the disk is full"));
+    rig.pass(1000);
+    rig.broker.onFollowed(new KeptEvent.UpToDate("g", "1"));
+    rig.pass(60_000);
+
+    rig.disk.add(kept("order", true));
+    rig.pass(60_000);
+    rig.pass(60_000);
+    assertThat(rig.say(STORED)).isEqualTo(ACCEPTED + "320a0001670001" + Rig.hex("order"));
+  }
+
+  @Test
+  void aGroupThatAWildcardCameToCoverIsJoinedAgain() throws IOException {
+    rig.say(STORED + "8206 0001 000123 01" + "e000");
+    stop();
+    rig.connect(Rig.ANONYMOUS + Rig.subscribe("g2"));
+    stop();
+
+    start();
+    assertThat(rig.joined).containsExactly("g2");
+  }
+
+  @Test
   void aPayloadThatManySessionsHoldIsSavedOnce() throws IOException {
     for (int i = 0; i < 20; i++) {
       String connect = Rig.packet("10", "00044d515454 04 00 0000" + Rig.string("c" + i));
