@@ -26,7 +26,6 @@ import harrow.protocol.link.Probes;
 import harrow.protocol.membership.Group;
 import harrow.protocol.membership.Observer;
 import harrow.protocol.metered.SiteWatch;
-import harrow.protocol.overlay.Sweep;
 import harrow.protocol.register.CredentialExchange;
 import harrow.protocol.register.Registrar;
 import harrow.protocol.revocation.Vetter;
@@ -198,7 +197,6 @@ public final class Engine implements Protocol {
                 directory::given,
                 persistence::remembered,
                 device -> groups.all().stream().anyMatch(group -> group.lists(device)),
-                () -> Sweep.isThin(links),
                 directory::knock));
     widening = dispatcher.add(new Widening(station, links));
     dispatcher.add(new Discovery(station, links, directory));

@@ -28,6 +28,7 @@ final class Reporter {
   private final Muster muster;
 
   private final Probation probation;
+  private final Quarantine quarantine;
 
   /**
    * Whether its last report has served on through a roll call, and must be renewed after it (V23).
@@ -35,8 +36,8 @@ final class Reporter {
   private boolean carriedOn;
 
   Reporter(
-      Agenda agenda, String group, Tree tree, Views views, Muster muster, Probation probation) {
-
+      Agenda agenda, String group, Tree tree, Views views, Muster muster, Probation probation, Quarantine quarantine) {
+    this.quarantine = quarantine;
     this.probation = probation;
     this.muster = muster;
 
@@ -88,12 +89,14 @@ final class Reporter {
     Pace pace = view == null ? Pace.FINE : view.pace(tree.neighbours());
     BitSet found = muster.found();
     for (Tree.Child child : tree.children()) {
-      if (probation.keepsWaiting(child.link)) {
+      // R7: a call for an unvetted child would only wait. A joiner calls as soon as it has any.
+      boolean vetted = quarantine.admits(child.link);
+      if (probation.keepsWaiting(child.link) || (view == null && !vetted)) {
         continue;
       }
       Report report = child.report;
       size += report == null ? 1 : report.size();
-      need = greater(need, needOf(child, view));
+      need = vetted ? greater(need, needOf(child, view)) : need;
       height = Math.max(height, heightOver(child, view));
       if (report != null && report.view() == views.id()) {
         pace = greater(pace, report.pace());
@@ -142,7 +145,7 @@ final class Reporter {
 
   /** Tells a parent what has changed. An acknowledgement never runs ahead of its report (O4). */
   void tell(Tree.Edge edge, Report summary) {
-    if (edge.link.isFlooded()) {
+    if (edge.link.isFlooded() || !quarantine.admits(edge.link)) {
       return;
     }
     if (edge.reported == null || edge.reported.view() != summary.view()) {

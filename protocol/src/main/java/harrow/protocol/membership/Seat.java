@@ -20,7 +20,6 @@ import harrow.protocol.ordering.View;
 import harrow.protocol.overlay.Candidacy;
 import harrow.protocol.overlay.Offers;
 import harrow.protocol.overlay.Overlay;
-import harrow.protocol.overlay.Quarantine;
 import harrow.protocol.overlay.Tree;
 import harrow.protocol.register.RegisterExchange;
 import harrow.protocol.register.Registrar;
@@ -95,9 +94,9 @@ final class Seat implements Surroundings {
     incarnation = new Incarnation(station.runKey.id(), station.nextJoin());
     tree = new Tree(station, group, Rank.of(group, station.contact()));
     probation = new Probation(station, views);
-    quarantine = new Quarantine(station.agenda, vetting, this::misses);
+    quarantine = new Quarantine(station.agenda, tree, vetting, this::misses);
     Offers offers =
-        new Offers(station, links, tree, quarantine, probation::keepsWaiting, views::hasLeaverOn);
+        new Offers(station, links, tree, probation::keepsWaiting, views::hasLeaverOn);
     overlay = new Overlay(station, links, group, tree, offers);
     candidacy = new Candidacy(station, tree);
     candidacy.rankAsJoiner(overlay.uplinkClass());
@@ -105,7 +104,7 @@ final class Seat implements Surroundings {
     farewells = new Farewells(views);
     traffic = new Traffic(station, tree, views, rekey, farewells);
 
-    reporter = new Reporter(station.agenda, group, tree, views, overlay.muster, probation);
+    reporter = new Reporter(station.agenda, group, tree, views, overlay.muster, probation, quarantine);
     alarms = new Alarms(station.agenda);
     coordinator = new Coordinator(station, tree, overlay.muster, alarms, knowsPeers);
     unlisted = new Unlisted(station, group, tree, views, farewells);
@@ -149,7 +148,7 @@ final class Seat implements Surroundings {
   }
 
   void receive(Link from, Frame.ForGroup frame) {
-    if (!quarantine.holdsBack(from, frame, rekey.isUnderWay())) {
+    if (!quarantine.holdsBack(from, frame)) {
       take(from, frame);
     }
   }
@@ -313,6 +312,7 @@ final class Seat implements Surroundings {
   @Override
   public void onDecided(View next, List<Member> movers, RollCall attempt) {
     Roster roster = next.roster();
+    quarantine.onDecided(roster);
     attendance.onDecided(roster, attempt);
     credentials.onDecided(roster, attempt::branchesByName);
     register.onDecided(

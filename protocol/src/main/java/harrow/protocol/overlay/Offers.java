@@ -32,7 +32,6 @@ public final class Offers {
   private final Agenda agenda;
   private final Links links;
   private final Tree tree;
-  private final Quarantine quarantine;
   private final Predicate<Link> shunned;
   private final Predicate<Place> leadsThroughALeaver;
   private final Map<Link, Offer> byLink = new LinkedHashMap<>();
@@ -66,7 +65,6 @@ public final class Offers {
       Station station,
       Links links,
       Tree tree,
-      Quarantine quarantine,
       Predicate<Link> shunned,
       Predicate<Place> leadsThroughALeaver) {
     this.leadsThroughALeaver = leadsThroughALeaver;
@@ -74,11 +72,10 @@ public final class Offers {
     this.station = station;
     this.links = links;
     this.tree = tree;
-    this.quarantine = quarantine;
     agenda = station.agenda;
   }
 
-  /** That node may be a member, and in another tree. It must not find us too soon (R6, R7). */
+  /** That node may be a member, and in another tree. It must not find us too soon (R6). */
   public void greet(Link link) {
     if (station.isBriefed()) {
       sayHello(link, false);
@@ -90,18 +87,12 @@ public final class Offers {
   }
 
   private void sayHello(Link link, boolean invites) {
-    quarantine.whenAdmitted(
-        link, () -> new Hello(tree.group(), tree.place(), invites, tree.ageMs()).sendTo(link));
+    new Hello(tree.group(), tree.place(), invites, tree.ageMs()).sendTo(link);
   }
 
   /** That member outranks our root, and has answered. */
   void addByRank(Link link, long rank) {
-    quarantine.whenAdmitted(link, () -> add(Offer.ofRank(link, rank, agenda.nowUs())));
-  }
-
-  /** R7: whether the tree may deal with that node now. */
-  boolean admits(Link link) {
-    return quarantine.admits(link);
+    add(Offer.ofRank(link, rank, agenda.nowUs()));
   }
 
   /** T6: the root has not taken that offer. If it still stands, it counts as an invitation. */
@@ -275,7 +266,6 @@ public final class Offers {
 
   /** The members of a new view are in this tree, whatever they said before, and may rank anew. */
   public void withdrawAll(Roster roster) {
-    quarantine.onInstalled(roster);
     root = Long.MAX_VALUE;
     byLink.keySet().removeIf(link -> roster.indexOf(link.name()) >= 0);
     inviters.removeIf(inviter -> roster.indexOf(inviter.link().name()) >= 0);

@@ -241,8 +241,7 @@ public final class ParentSelector {
     for (Sweep.Target target : search.targets()) {
       if (target.hasAnswered()
           && target.link.mayJoin(tree.group())
-          && !offers.has(target.link)
-          && offers.admits(target.link)) {
+          && !offers.has(target.link)) {
         all.add(Offer.ofRank(target.link, target.member.rank(), target.sinceUs));
       }
     }

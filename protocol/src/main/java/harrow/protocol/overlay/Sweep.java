@@ -22,7 +22,7 @@ import java.util.function.Consumer;
  * an expanding-ring search: those nearby answer before the rest have cost anything, and the first
  * few beyond the uplink have a round trip to answer before the search widens.
  */
-public final class Sweep {
+final class Sweep {
   /** Beyond this, the directory must bring the pieces together. */
   static final int MAX_TARGETS = 128;
 
@@ -96,7 +96,7 @@ public final class Sweep {
   }
 
   /** Whether this node's uplink could not bear a wide search by each of its groups at once. */
-  public static boolean isThin(Links links) {
+  static boolean isThin(Links links) {
     Budget budget = links.budget();
     return isThin(
         links,

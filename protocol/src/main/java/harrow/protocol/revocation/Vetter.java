@@ -15,7 +15,6 @@ import harrow.protocol.station.Station;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -50,7 +49,6 @@ public final class Vetter implements Service, Vetting {
   private final Supplier<List<Address>> given;
   private final Supplier<List<Address>> remembered;
   private final Predicate<String> sharesView;
-  private final BooleanSupplier isUplinkThin;
   private final Runnable knock;
 
   /** When each stream began with a digest. It brings any news for as long as it lasts (R1). */
@@ -84,9 +82,7 @@ public final class Vetter implements Service, Vetting {
       Supplier<List<Address>> given,
       Supplier<List<Address>> remembered,
       Predicate<String> sharesView,
-      BooleanSupplier isUplinkThin,
       Runnable knock) {
-    this.isUplinkThin = isUplinkThin;
     this.sharesView = sharesView;
     this.station = station;
     this.links = links;
@@ -171,9 +167,6 @@ public final class Vetter implements Service, Vetting {
     if (!lacksNews && !isNewHere(device, awakeUs)) {
       return true;
     }
-    if (!slept && mayGoWithout(device)) {
-      return true;
-    }
     if (!device.isLively()) {
       // The others are not troubled for one that may be gone.
       askForDigest(device);
@@ -198,21 +191,6 @@ public final class Vetter implements Service, Vetting {
       }
     }
     return false;
-  }
-
-  /**
-   * When whole sites meet, every member would ask and wait at each step of the merge, and the heal
-   * would miss its deadline. So a node that has company does without if a far peer that it was
-   * given has spoken, or if its uplink is too thin for the questions.
-   */
-  private boolean mayGoWithout(Link device) {
-    return device.isFar()
-        && (isUplinkThin.getAsBoolean()
-            || given.get().stream()
-                .map(links::at)
-                .anyMatch(link ->
-                    link != null && link != device && link.isFar() && isCurrent(link, LONG_AGO)))
-        && links.all().stream().map(Link::name).anyMatch(sharesView);
   }
 
   /** The peers that are worth asking. */

@@ -10,10 +10,14 @@ import harrow.protocol.api.Memory;
 import harrow.protocol.api.Status;
 import harrow.protocol.frame.Codec;
 import harrow.protocol.frame.Frame;
+import harrow.protocol.frame.RollCallFrame;
 import harrow.protocol.frame.TreeFrame;
+import harrow.protocol.frame.TreeFrame.Need;
+import harrow.protocol.frame.TreeFrame.Pace;
+import harrow.protocol.frame.TreeFrame.Report;
+import java.util.BitSet;
 import harrow.protocol.station.Promised;
 import harrow.protocol.wire.Reader;
-import harrow.testing.OpenBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -102,9 +106,8 @@ class AskBeforeTrustTest {
     field.awaitView(Promised.HEAL_US, List.of(ben, cho));
   }
 
-  /** Each node has a far given peer in its view, who has not heard either, so nobody asks ana. */
+  /** Each node has a far given peer in its view, who has not heard either. */
   @Test
-  @OpenBug(id = "B140", failsWith = "views with ben")
   void soDoTwoSidesThatEachSpanSites() {
     Machine hal = field.add("hal", "port");
     Machine gus = field.add("gus", "coast");
@@ -113,7 +116,6 @@ class AskBeforeTrustTest {
   }
 
   @Test
-  @OpenBug(id = "B701", failsWith = "views with ben")
   void soDoNodesWithCompanyOnAThinUplink() {
     meetInPairs(field.add("hal", "camp"), field.add("gus", "hill"), field.add("eve", "hill"), true);
   }
@@ -122,7 +124,6 @@ class AskBeforeTrustTest {
    * The far given peer that has spoken may be ben himself, and his companion then brings him in.
    */
   @Test
-  @OpenBug(id = "B140", failsWith = "views with ben")
   void andThoseOnAWideOne() {
     meetInPairs(
         field.add("hal", "camp"), field.add("gus", "hill"), field.add("eve", "hill"), false);
@@ -147,15 +148,11 @@ class AskBeforeTrustTest {
     field.heal();
     field.run(Promised.HEAL_US);
 
-    assertThat(eve.all(Event.View.class))
-        .flatMap(Event.View::members)
-        .as("views with ben")
-        .noneMatch(member -> member.startsWith("ben"));
+    assertNoViewWithBen(eve);
   }
 
   /** Ben's program is changed, so that it attaches without a greeting. */
   @Test
-  @OpenBug(id = "B702", failsWith = "ben is let into the tree")
   void aDeviceThatAttachesJustAfterAnotherWasAdmittedIsVettedToo() {
     Machine eve = field.add("eve", "hill");
     form(List.of(eve));
@@ -175,14 +172,42 @@ class AskBeforeTrustTest {
           told.add(Codec.decode(new Reader(frame)));
           return told.getLast() instanceof Frame.ForGroup ? List.of() : List.of(frame);
         });
+    BitSet nobody = new BitSet();
     ben.say(eve, new TreeFrame.Attach(GROUP));
-    field.run(LAG_US / 2);
+    ben.say(eve, new Report(GROUP, 0, 0, nobody, nobody, nobody, 1, Need.MERGE, Pace.FINE, 0));
+    field.run(LAG_US);
 
-    assertThat(told).as("ben is let into the tree").noneMatch(TreeFrame.Lead.class::isInstance);
+    assertThat(told).as("ben is called").noneMatch(RollCallFrame.class::isInstance);
+    field.await(
+        Promised.SPLIT_US,
+        "nobody knows better, so he is called",
+        () -> told.stream().anyMatch(RollCallFrame.class::isInstance));
+  }
+
+  /** A leave brings a roll call, which passes the new edge while that is being vetted. */
+  @ParameterizedTest
+  @CsvSource({"cho, camp", "dan, camp", "eve, hill", "fay, hill", "gus, coast", "hal, port"})
+  void aCallForAnotherCauseDoesNotTakeHimIn(String name, String site) {
+    Machine stayer = field.add(name, site);
+    Machine leaver = field.add("zed", site);
+    List<Machine> away = List.of(stayer, leaver);
+    form(away);
+    field.cut((one, other) -> away.contains(one) && !away.contains(other));
+    revokeBen();
+
+    stayer.forgetEvents();
+    field.cut((one, other) -> one == ana || (one == ben && other == leaver));
+    field.await(Promised.HEAL_US, "ben hears the stayer", () -> answersBen(stayer));
+    field.run(LAG_US / 3);
+    leaver.leave(GROUP);
+    field.run(LAG_US * 2 / 3);
+    field.heal();
+
+    field.awaitView(Promised.HEAL_US, List.of(ana, stayer));
+    assertNoViewWithBen(stayer);
   }
 
   @Test
-  @OpenBug(id = "B525", failsWith = "views with ben")
   void soDoesOneThatWasAloneOnlyForAMoment() {
     Machine cho = field.add("cho", "camp");
     form(List.of(cho));
@@ -216,12 +241,14 @@ class AskBeforeTrustTest {
     field.heal();
 
     field.awaitView(Promised.HEAL_US, Stream.concat(Stream.of(ana), back.stream()).toList());
-    for (Machine each : back) {
-      assertThat(each.all(Event.View.class))
-          .flatMap(Event.View::members)
-          .as("views with ben")
-          .noneMatch(member -> member.startsWith("ben"));
-    }
+    back.forEach(AskBeforeTrustTest::assertNoViewWithBen);
+  }
+
+  private static void assertNoViewWithBen(Machine machine) {
+    assertThat(machine.all(Event.View.class))
+        .flatMap(Event.View::members)
+        .as("views with ben")
+        .noneMatch(member -> member.startsWith("ben"));
   }
 
   private boolean answersBen(Machine machine) {

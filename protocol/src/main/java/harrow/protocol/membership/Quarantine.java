@@ -1,0 +1,128 @@
+package harrow.protocol.membership;
+
+import harrow.crypto.Credential;
+import harrow.protocol.frame.Frame;
+import harrow.protocol.frame.RollCallFrame;
+import harrow.protocol.frame.RollCallFrame.Answer;
+import harrow.protocol.frame.RollCallFrame.Call;
+import harrow.protocol.frame.RollCallFrame.Decline;
+import harrow.protocol.link.Link;
+import harrow.protocol.link.Vetting;
+import harrow.protocol.overlay.Tree;
+import harrow.protocol.roster.Roster;
+import harrow.protocol.station.Agenda;
+import harrow.protocol.station.Promised;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes no key with a neighbour that the view does not list until the node has vetted it (R7). A
+ * key crosses an edge only by a call and its answer, so only those wait. The tree is built
+ * meanwhile, and all its new edges are vetted side by side.
+ */
+final class Quarantine {
+  /** Answers come to the node and not to the group, which therefore looks this often. */
+  private static final long LOOK_US = Promised.FADE_US / 20;
+
+  private static final class Wait {
+    final long sinceUs;
+
+    /** Its latest call or answer. A member is in one attempt at a time (V2). */
+    @Nullable RollCallFrame held;
+
+    Wait(long sinceUs) {
+      this.sinceUs = sinceUs;
+    }
+  }
+
+  private final Agenda agenda;
+  private final Tree tree;
+  private final Vetting vetting;
+  private final Predicate<String> isLost;
+  private final Map<Link, Wait> waits = new LinkedHashMap<>();
+  private Roster roster = Roster.EMPTY;
+
+  Quarantine(Agenda agenda, Tree tree, Vetting vetting, Predicate<String> isLost) {
+    this.agenda = agenda;
+    this.tree = tree;
+    this.vetting = vetting;
+    this.isLost = isLost;
+  }
+
+  void onDecided(Roster next) {
+    roster = next;
+  }
+
+  /** Whether a key may be made with that neighbour now. If not, the node begins to vet it. */
+  boolean admits(Link device) {
+    if (isListed(device) && !vetting.hasSlept()) {
+      return true;
+    }
+    Wait wait = waits.getOrDefault(device, new Wait(agenda.nowUs()));
+    if (vetting.clears(device, wait.sinceUs, isLost.test(device.name()))) {
+      return true;
+    }
+    waits.put(device, wait);
+    agenda.wakeAt(agenda.nowUs() + LOOK_US);
+    return false;
+  }
+
+  /** A revocation that spares the listed credential spares every later one, but no earlier. */
+  private boolean isListed(Link device) {
+    int place = roster.indexOf(device.name());
+    return place >= 0
+        && !(device.credential() instanceof Credential proved
+            && proved.generation() < roster.get(place).generation());
+  }
+
+  /** Keeps back a frame that would make a key with an unvetted device, and says if it did. */
+  boolean holdsBack(Link from, Frame.ForGroup frame) {
+    if (!(frame instanceof RollCallFrame step && (step instanceof Call || step instanceof Answer))) {
+      return false;
+    }
+    if (isNeighbour(from) ? admits(from) : isListed(from)) {
+      waits.remove(from);
+      return false;
+    }
+    if (waits.get(from) instanceof Wait wait) {
+      wait.held = step;
+    } else {
+      decline(from, step);
+    }
+    return true;
+  }
+
+  void onReset(Link link) {
+    if (waits.get(link) instanceof Wait wait) {
+      wait.held = null;
+    }
+  }
+
+  /** Hands on the frames of those that have been vetted, as if they had only been slow to come. */
+  void poll(BiConsumer<Link, Frame.ForGroup> deliver) {
+    for (Link device : List.copyOf(waits.keySet())) {
+      boolean stays = isNeighbour(device) && !device.isRevoked();
+      if ((!stays || admits(device))
+          && waits.remove(device) instanceof Wait wait
+          && wait.held instanceof RollCallFrame held) {
+        if (stays) {
+          deliver.accept(device, held);
+        } else {
+          decline(device, held);
+        }
+      }
+    }
+  }
+
+  private boolean isNeighbour(Link device) {
+    return tree.edge(device) != null || tree.child(device) != null;
+  }
+
+  private static void decline(Link from, RollCallFrame frame) {
+    new Decline(frame.group(), frame.attempt()).sendTo(from);
+  }
+}
