@@ -8,15 +8,22 @@ So it revoked too little ([B509](bugs/B509-restored-authority-revokes-nothing.md
 | Have nodes remember the generations that they met, and warn. | A node that never met the device cannot, and a warning shuts nobody out. |
 | Revoke a name for ever. | A replacement could not take it. |
 | Always leap by a fixed margin. | The original leaps by the same margin, and so stays ahead. |
-| Always take generations from the clock. | Nine digits hold one block in five minutes, so a backup would miss a replacement that was issued within the same five minutes. Every roster would also grow by three bytes a member. |
-| Notice a copy, and only then go by the clock. | Chosen. |
+| Always take generations from the clock, at an even rate. | Nine digits hold one block in five minutes, so a backup would miss a replacement that was issued within the same five minutes. |
+| Notice a copy, and only then go by the clock. | Built first. The original then revoked nothing that its copy had issued ([B524](bugs/B524-original-misses-its-copy.md)), and a snapshot of a whole disk was not noticed. |
+| Put the time in credentials and revocations. | Older nodes would refuse both. |
+| Every revocation goes by a clock that slows down. | Chosen. |
 
-These were weighed by reasoning, and only the last was built.
+Only those two were built.
 
-**How.** After each save of the ledger, the file `origin` notes its inode and time of change, which no copy keeps. If they differ, or the file is absent, the authority is a copy from then on.
-Its floor is the clock's count of five minutes since 2025, in blocks, and at least a hundred blocks beyond its ledger. It issues nothing below the floor, and its revocations void everything up to it. Nodes compare generations as before, and read no clock.
+**Why a clock.** Take two copies that never meet. In one world A issues ben and then B revokes him; in the other B revokes him and then A issues his replacement. Without clocks both sign the same bytes in both worlds, yet the credential must be void in one and valid in the other.
 
-**Cost.** Generations of eight digits, and three bytes more for each in a roster. An authority from an earlier version, or one that was moved to another disk, also counts as a copy, which is harmless.
+**How.** `GenerationClock` counts a block for each tenth of a second of the authority's first day, and from then on one for each 800,000th of its age. That is 3 s after a month, 40 s after a year and 7 minutes after ten, and lasts 40 years.
+Clocks that nobody sets drift apart ten times as fast. A command waits for a fresh block if one comes within 2 s. A revocation voids all up to the present block, and a replacement begins beyond it. Nodes compare generations as before, and read no clock.
 
-**What is left.** A snapshot of the whole file system keeps the inode and the time, so it is not noticed. A deputy cannot leap beyond its warrants. A copy of a copy can miss what that one issued in the last minutes, or more if its clock is far behind.
-For these, `revoke --socket` still fails if the node knows better, and `--generation` remains.
+A name that was never revoked keeps its small generations, which rosters spell in one byte. A copy must still outrank what the original issued without revoking (B510), so `origin` notes the ledger's inode and time of change, which no copy keeps. A copy issues nothing below the block in which it noticed that.
+If its clock is earlier than the ledger's last use, it takes the time to be as much later instead. If that still does not raise its floor, it leaps a hundred blocks.
+
+**Cost.** A replacement's generation has eight or nine digits, and takes three or four bytes more in a roster. A command waits 0.1 s, or up to 2 s in the authority's first weeks.
+A first restore used to need no clock. Now one whose clock is slow, or whose original's was fast, misses a replacement that was issued within that error.
+
+**What is left** is [B521](bugs/B521-rollback-revokes-too-little.md): that, commands within one block, and deputies. For these, `revoke --socket` still fails if the node knows better, and `--generation` remains.

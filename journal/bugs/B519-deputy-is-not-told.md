@@ -6,6 +6,8 @@
 
 **Fix.** It also looks at the credentials on the node's disk, so the command fails, and `announce` warns. Only the authority can shut that device out.
 
+**Why no more.** A node cannot tell this deputy from a stolen one. If its revocation could void what the authority has issued since, a thief could shut those names out for ever, and ending the deputy would not help at nodes that have yet to hear of that.
+
 **Test.** `NarrowRevocationTest`.
 
 **Found by** the tester of the operator's tools, a model.

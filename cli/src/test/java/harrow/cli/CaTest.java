@@ -15,6 +15,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Comparator;
+import jdk.jfr.consumer.RecordedEvent;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.BeforeEach;
@@ -141,15 +143,30 @@ class CaTest {
 
   @Test
   void everyDirectoryThatChangesIsSynced() throws IOException {
+    assertThat(syncedBy("issue ~/ca --groups a --out ~/new cleo"))
+        .contains(home, home.resolve("ca"), home.resolve("new"), home.resolve("new/cleo"));
+  }
+
+  @Test
+  void anIssueThatIsKilledLeavesNoKeyWithoutItsOtherFiles() throws IOException {
+    assertThat(syncedBy("issue ~/ca --groups a --out ~/new cleo dan"))
+        .filteredOn(path -> !Files.isDirectory(path))
+        .map(path -> path.toString().contains(CredentialFiles.DEVICE_KEY))
+        .endsWith(false, true, true);
+  }
+
+  private List<Path> syncedBy(String line) throws IOException {
     try (Recording recording = new Recording()) {
       recording.enable("jdk.FileForce").withoutThreshold();
       recording.start();
-      succeed("issue ~/ca --groups a --out ~/new cleo");
+      succeed(line);
       recording.dump(home.resolve("recording"));
     }
-    assertThat(RecordingFile.readAllEvents(home.resolve("recording")))
+    return RecordingFile.readAllEvents(home.resolve("recording")).stream()
+        .sorted(Comparator.comparing(RecordedEvent::getStartTime))
         .map(event -> Path.of(event.getString("path")))
-        .contains(home, home.resolve("ca"), home.resolve("new"), home.resolve("new/cleo"));
+        .filter(path -> path.startsWith(home))
+        .toList();
   }
 
   @ParameterizedTest
@@ -290,6 +307,24 @@ class CaTest {
         .isGreaterThan(identity("keys/ana").credential().generation());
   }
 
+  @Test
+  void copiesThatTakeTurnsEachRevokeWhatTheOtherHasIssued() throws Exception {
+    // What one name has used up must not stop the clock for the others.
+    succeed("revoke ~/ca ana --generation 99999999 --out ~");
+    copy("ca", "spare");
+    succeed("revoke ~/spare ben --out ~");
+    succeed("issue ~/spare --groups ops --out ~/0 ben");
+
+    for (int turn = 1; turn <= 3; turn++) {
+      String copy = turn % 2 == 1 ? "ca" : "spare";
+      succeed("revoke ~/" + copy + " ben --out ~");
+      succeed("issue ~/" + copy + " --groups ops --out ~/" + turn + " ben");
+
+      assertThat(revocationOfBen().covers(identity((turn - 1) + "/ben").credential())).isTrue();
+      assertThat(revocationOfBen().covers(identity(turn + "/ben").credential())).isFalse();
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void endingADeputyNarrowsNoRevocation(boolean replacedSince) throws IOException {
@@ -326,6 +361,8 @@ class CaTest {
     Files.move(home.resolve("north"), home.resolve(".north.unfinished"));
     Files.writeString(home.resolve("ca/ledger"), ledger);
 
+    assertThat(run(appoint + " dan").err()).contains("`--groups 'ops' cho`");
+    assertThat(run(appoint + " --groups boats").exit()).isOne();
     succeed(appoint);
 
     succeed("issue ~/north --groups ops --out ~/keys cho");

@@ -46,10 +46,7 @@ public final class CertificateAuthority {
   /** A deputy that was appointed before there were passes has neither this nor bare warrants. */
   private final Optional<FleetKey> fleetKey;
 
-  /**
-   * Generations below this may have been signed without the ledger's knowing: {@link LedgerOrigin}.
-   */
-  private int floor;
+  private LedgerOrigin origin = LedgerOrigin.UNSAVED;
 
   CertificateAuthority(Secret seed, Map<String, Entry> ledger) {
     this.seed = seed;
@@ -103,8 +100,10 @@ public final class CertificateAuthority {
   /** Enrols a key that was made on its device. */
   public Credential sign(KeyRequest request, List<String> grants) {
     // A view lists a name and a generation, so no two credentials may share both (R3).
-    int next = ledger.get(request.name()) instanceof Entry last ? last.generation() + 1 : 0;
-    int generation = Math.max(floor, next);
+    Entry last = ledger.getOrDefault(request.name(), new Entry(-1, false));
+    // A replacement must also outlast what other copies have revoked.
+    int least = last.revoked() ? origin.present() : origin.floor();
+    int generation = Math.max(least, last.generation() + 1);
     return note(
         Credential.sign(
             key, warrantFor(request.name(), generation, grants), request, generation, grants));
@@ -164,14 +163,14 @@ public final class CertificateAuthority {
                 && last.generation() / BLOCK == each.generation() / BLOCK);
   }
 
-  /** Voids every credential issued to the name so far, and none issued later. */
+  /** Voids every credential issued to the name so far, by any copy, and none issued later. */
   public Revocation revoke(String name) {
     Entry last = ledger.get(Names.checkNode(name));
     if (last == null) {
       // A mistyped name would otherwise look like success, and leave the stolen device in.
       throw new IllegalArgumentException("this authority has issued nothing to '" + name + "'");
     }
-    int generation = endOfBlock(Math.max(floor, last.generation()));
+    int generation = endOfBlock(Math.max(origin.present(), last.generation()));
     Optional<Warrant> warrant = warrantFor(name, generation, List.of());
     ledger.put(name, new Entry(generation, true));
     return Revocation.sign(key, warrant, name, generation);
@@ -207,13 +206,13 @@ public final class CertificateAuthority {
     List<Warrant> bare = new ArrayList<>();
     for (String name : names) {
       int used = sofar.get(name) instanceof Entry last ? last.generation() : 0;
-      int lastGeneration = endOfBlock(Math.max(floor, used)) + DEPUTY_BLOCKS * BLOCK;
+      int lastGeneration = endOfBlock(Math.max(origin.floor(), used)) + DEPUTY_BLOCKS * BLOCK;
       given.add(Warrant.sign(key, name, lastGeneration, deputyKey, grants));
       bare.add(Warrant.sign(key, name, lastGeneration, deputyKey, List.of()));
     }
     noteAppointed(given);
     return new CertificateAuthority(deputySeed, sofar, authority, given, bare, fleetKey)
-        .from(floor);
+        .from(LedgerOrigin.withoutClock(origin.floor()));
   }
 
   /** Enters a deputy's generations in the ledger, unless that has them already. */
@@ -226,14 +225,13 @@ public final class CertificateAuthority {
     }
   }
 
-  /** It issues no generation below that, and each of its revocations voids them all. */
-  CertificateAuthority from(int generation) {
-    floor = generation;
+  CertificateAuthority from(LedgerOrigin noted) {
+    origin = noted;
     return this;
   }
 
-  int floor() {
-    return floor;
+  LedgerOrigin origin() {
+    return origin;
   }
 
   /** Voids all that a deputy has signed or can sign for a name, and nothing issued here since. */

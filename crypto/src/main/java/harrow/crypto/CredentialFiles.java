@@ -49,12 +49,9 @@ public final class CredentialFiles {
   }
 
   public static void saveIdentity(Path directory, Identity identity) throws CredentialException {
-    saveDeviceKey(directory, identity.key());
+    saveKeyOf(directory, identity);
     try {
-      saveCredential(directory, identity.credential(), identity.authority());
-      if (identity.pass().isPresent()) {
-        identity.pass().get().save(directory);
-      }
+      savePublicFiles(directory, identity);
     } catch (CredentialException e) {
       // Nothing has used the key, and it would stop the next try.
       var _ = directory.resolve(DEVICE_KEY).toFile().delete();
@@ -62,11 +59,21 @@ public final class CredentialFiles {
     }
   }
 
+  public static void savePublicFiles(Path directory, Identity identity) throws CredentialException {
+    saveCredential(directory, identity.credential(), identity.authority());
+    if (identity.pass().isPresent()) {
+      identity.pass().get().save(directory);
+    }
+  }
+
+  public static void saveKeyOf(Path directory, Identity identity) throws CredentialException {
+    saveDeviceKey(directory, identity.key());
+  }
+
   public static void saveDeviceKey(Path directory, DeviceKey key) throws CredentialException {
     TextFiles.createKey(directory.resolve(DEVICE_KEY), "device-key", key.seed().bytes());
   }
 
-  /** Writes the public files of a device's directory. */
   public static void saveCredential(Path directory, Credential credential, Authority authority)
       throws CredentialException {
     replaceCredential(directory.resolve(CREDENTIAL), credential);
@@ -147,7 +154,7 @@ public final class CredentialFiles {
   private static CertificateAuthority assemble(Path directory, Secret seed)
       throws CredentialException {
     CertificateAuthority ca = assembleAsWritten(directory, seed);
-    return ca.from(LedgerOrigin.floorOf(directory.resolve(LEDGER), ca, Instant.now()));
+    return ca.from(LedgerOrigin.load(directory.resolve(LEDGER), ca.isDeputy(), Instant.now()));
   }
 
   private static CertificateAuthority assembleAsWritten(Path directory, Secret seed)
@@ -219,7 +226,7 @@ public final class CredentialFiles {
             ledger.append(
                 name + " " + entry.generation() + (entry.revoked() ? " revoked\n" : " valid\n")));
     TextFiles.write(directory.resolve(LEDGER), ledger.toString(), PUBLIC);
-    LedgerOrigin.note(directory.resolve(LEDGER), ca.floor());
+    ca.origin().save(directory.resolve(LEDGER), Instant.now());
   }
 
   /** Whether the directory is an authority's, even if its key is kept elsewhere. */

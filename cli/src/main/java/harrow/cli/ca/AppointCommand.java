@@ -6,7 +6,11 @@ import harrow.crypto.CertificateAuthority.Entry;
 import harrow.crypto.CredentialFiles;
 import harrow.crypto.DirectorySync;
 import harrow.crypto.Entropy;
+import harrow.crypto.Passphrase;
+import harrow.crypto.Warrant;
 import harrow.crypto.WarrantFiles;
+import java.util.Optional;
+import java.util.Set;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -76,7 +80,9 @@ final class AppointCommand implements Callable<Integer> {
                 .filter(name -> open.ca().ledger().get(name) instanceof Entry it && !it.revoked())
                 .toList();
         begin(open.ca(), draft, record, home);
-      } else if (!isDraftOf(record, draft)) {
+      } else if (isDraftOf(record, draft)) {
+        resume(WarrantFiles.load(record, open.ca().authority()), draft);
+      } else {
         throw new IOException("there has been a deputy called " + deputy + ": choose another name");
       }
       open.ca().noteAppointed(WarrantFiles.load(record, open.ca().authority()));
@@ -114,6 +120,22 @@ final class AppointCommand implements Callable<Integer> {
       if (Files.notExists(record)) {
         discard(draft);
       }
+    }
+  }
+
+  /** What the record says stands, so only the command that wrote it may report success. */
+  private void resume(List<Warrant> given, Path draft) throws IOException {
+    List<String> itsNames = given.stream().map(Warrant::name).toList();
+    List<String> itsGrants = given.getFirst().grants();
+    if (!Set.copyOf(itsNames).equals(Set.copyOf(names))
+        || !Set.copyOf(itsGrants).equals(Set.copyOf(grants))) {
+      throw new IOException(
+          "%s was being appointed with `--groups '%s' %s`: finish that, or choose another name"
+              .formatted(deputy, String.join(",", itsGrants), String.join(" ", itsNames)));
+    }
+    Optional<Passphrase> lock = deputys.ifWanted();
+    if (lock.isPresent()) {
+      CredentialFiles.relock(draft, CredentialFiles.loadCa(draft, lock::get), lock);
     }
   }
 

@@ -68,16 +68,22 @@ final class IssueCommand implements Callable<Integer> {
     return 0;
   }
 
-  /** If it fails, it takes back the keys that it has written, which would stop the next try. */
+  /**
+   * The keys come last, so that after a kill a directory is either whole or free. After a failure
+   * it takes back those that it has written, which would stop the next try.
+   */
   private void handOut(CertificateAuthority ca, List<Identity> issued) throws IOException {
+    for (Identity identity : issued) {
+      CredentialFiles.savePublicFiles(enrolment.directoryOf(identity.name()), identity);
+    }
+    enrolment.preload(ca, issued.stream().map(Identity::name).toList());
     List<Path> keys = new ArrayList<>();
     try {
       for (Identity identity : issued) {
         Path out = enrolment.directoryOf(identity.name());
-        CredentialFiles.saveIdentity(out, identity);
+        CredentialFiles.saveKeyOf(out, identity);
         keys.add(out.resolve(CredentialFiles.DEVICE_KEY));
       }
-      enrolment.preload(ca, issued.stream().map(Identity::name).toList());
     } catch (IOException e) {
       for (Path key : keys) {
         var _ = key.toFile().delete();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.cli.node.Machine.Device;
 import harrow.cli.node.Machine.Ended;
+import harrow.crypto.CertificateAuthority;
 import harrow.crypto.CredentialFiles;
 import harrow.crypto.Entropy;
 import java.nio.file.Files;
@@ -23,6 +24,7 @@ class AnnounceIT {
   @AutoClose private Machine machine;
   private Device ana;
   private Device ben;
+  private Path signer;
 
   @BeforeEach
   void enrol() throws Exception {
@@ -30,15 +32,17 @@ class AnnounceIT {
     ana = machine.device("ana");
     ben = machine.device("ben").with("peer", ana.listen);
     machine.device("thief");
-    CredentialFiles.saveCa(directory.resolve("ca"), machine.ca());
+    signer = directory.resolve("ca");
+    CredentialFiles.saveCa(signer, machine.ca());
   }
 
   @Test
-  void anOldCopyOfTheAuthorityIsToldWhichGenerationItMissed() throws Exception {
-    machine.ca().revoke("ben");
+  void anOldCopyOfADeputyIsToldWhichGenerationItMissed() throws Exception {
+    CertificateAuthority deputy = useADeputy();
+    deputy.revoke("ben");
     Path later = directory.resolve("later");
     CredentialFiles.saveIdentity(
-        later, machine.ca().issue("ben", List.of("ops"), Entropy.system()));
+        later, deputy.issue("ben", List.of("ops"), Entropy.system()));
     try (Line atAna = ana.start().connect().join();
         Line _ = ben.with("credentials", later).start().connect().join()) {
       atAna.awaitMembers(2);
@@ -59,13 +63,14 @@ class AnnounceIT {
   }
 
   @Test
-  void aNodeThatNeverMetTheReplacementStillShowsThatTheAuthorityIsAnOldCopy() throws Exception {
+  void aNodeThatNeverMetTheReplacementStillShowsThatTheDeputyIsAnOldCopy() throws Exception {
+    CertificateAuthority earlier = useADeputy();
     ana.start();
     assertThat(revoke("ben").status()).isZero();
     Ended repeated = revoke("ben");
     assertThat(repeated.status()).isOne();
 
-    rollBackUnseen();
+    CredentialFiles.saveLedger(signer, earlier);
     Ended missed = revoke("ben");
     assertThat(missed.status()).isOne();
     assertThat(missed.output()).contains("old copy", "ben --generation 100");
@@ -78,11 +83,12 @@ class AnnounceIT {
 
   @Test
   void andSoItDoesAtASecondTry() throws Exception {
+    CertificateAuthority earlier = useADeputy();
     ana.start();
     assertThat(revoke("ben").status()).isZero();
-    rollBackUnseen();
+    CredentialFiles.saveLedger(signer, earlier);
     machine.run(
-        "", machine.launcher, "ca", "revoke", directory + "/ca", "ben", "--out=" + directory);
+        "", machine.launcher, "ca", "revoke", signer.toString(), "ben", "--out=" + directory);
 
     Ended missed = revoke("ben");
     assertThat(missed.status()).isOne();
@@ -91,6 +97,7 @@ class AnnounceIT {
 
   @Test
   void andIfTheCopyWasMadeBetweenARevocationAndAReissue() throws Exception {
+    useADeputy();
     ana.start();
     assertThat(revoke("ben").status()).isZero();
 
@@ -178,14 +185,17 @@ class AnnounceIT {
     }
   }
 
-  /** As a snapshot of its whole machine would, which leaves no sign that the ledger is a copy. */
-  private void rollBackUnseen() throws Exception {
-    CredentialFiles.saveCa(directory.resolve("ca"), machine.ca());
+  /** A deputy follows no clock, so it revokes only as far as its ledger goes. */
+  private CertificateAuthority useADeputy() throws Exception {
+    var deputy = machine.ca().appoint(List.of("ben"), List.of("ops"), Entropy.system());
+    signer = directory.resolve("deputy");
+    CredentialFiles.saveCa(signer, deputy);
+    return deputy;
   }
 
   private Ended revoke(String... words) throws Exception {
     List<String> line =
-        new ArrayList<>(List.of("ca", "revoke", directory + "/ca", "--out=" + directory));
+        new ArrayList<>(List.of("ca", "revoke", signer.toString(), "--out=" + directory));
     line.addAll(List.of(words));
     return harrow(line.toArray(String[]::new));
   }

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The signer goes back to a ledger from before it replaced ben, and cannot leap past that. */
+/** The signer goes back to a ledger from before it replaced ben. */
 class RestoredDeputyTest {
   private static final List<String> OPS = List.of("ops");
 
@@ -30,13 +30,11 @@ class RestoredDeputyTest {
   }
 
   @Test
-  @OpenBug(id = "B521", failsWith = "the replacement is revoked")
   void soDoesAnAuthorityWhoseWholeDiskWasRolledBack(@TempDir Path home) throws IOException {
     assertRevokesAfterRollback(authority, home);
   }
 
   @Test
-  @OpenBug(id = "B524", failsWith = "the copy's credential is revoked")
   void anAuthorityRevokesWhatItsCopyHasIssued(@TempDir Path home) throws IOException {
     Path original = Files.createTempDirectory(home, "original");
     Path copy = Files.createTempDirectory(home, "copy");
