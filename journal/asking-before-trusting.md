@@ -1,26 +1,31 @@
 # Asking before trusting
 
 **The problem.** A node that missed a revocation shared a key with whoever answered first ([B500](bugs/B500-restarted-node-trusts-first.md), [B501](bugs/B501-returning-node-trusts-first.md)). The rule that came of it is R7.
+`revocation.Vetter` does the asking, once for all groups. The hard part is where a device should wait meanwhile.
 
-**Where to wait.** Holding the roll call stops the whole group ([B171](bugs/B171-a-waiting-node-holds-its-group.md)). Saying that the node is absent, as at a start, would break up two nodes that return together.
-So `overlay.Quarantine` delays only the frames by which one unlisted device enters the tree, and `revocation.Vetter` does the asking, once for all groups. The wait counts from when the device turned up, so both ends wait side by side.
-
-**What failed.** The first version had every member ask all its given and remembered peers. That ruins heals over thin links. These are the means of the slowest heal in `narrow-radio` (64 kbit/s), over three to six draws each:
+**First, at the tree's door.** Greetings and attachments were delayed. But a merge passes through several links in turn, and their waits added up. These are the means of the slowest heal in `narrow-radio` (64 kbit/s), over three to six draws each:
 
 | version | heal |
 | --- | --- |
 | no asking | 11.6 s |
-| ask all who share no view, and three far remembered peers | 25.4 s |
+| at the door: ask all who share no view, and three far remembered peers | 25.4 s |
 | wait, but send no probes | 20.1 s |
 | ask only once in a heal | 24.9 s |
 | delay greetings in place of dropping them | 27.9 s |
 | stop once a far given peer has spoken | 15.6 s |
+| at the roll call, with no exception | 14.9 s |
 
-The guess that the probes' bytes were the cause was mostly wrong: the delay alone does most of it. The first version also took `merge-storm`'s slowest heal to 6.2 s, over its bar of 5 s.
-So a node that has company does not ask about a far device if a far given peer has spoken, or if its uplink is thin. Both trials then passed. A node that is alone always asks.
+The guess that the probes' bytes were the cause was mostly wrong: the delay alone does most of it. So that version grew four exceptions, and each was a leak: [B140](bugs/B140-forgotten-revocation.md), [B701](bugs/B701-thin-uplink-does-not-ask.md), [B702](bugs/B702-unvetted-attachment.md) and [B525](bugs/B525-short-absence-skips-the-asking.md).
+Holding some of a link's frames also let others overtake them ([B523](bugs/B523-list-stuck-after-a-heal.md), [B547](bugs/B547-report-behind-a-greeting.md)).
 
-Knocks every few seconds from every node broke the figures for idle traffic, and were thinned to those of D9. A knocker's second dial was at first lost to the limit of one a second.
+**Now, at the roll call.** A place in the tree gives no key. That crosses an edge only by a call and its answer, so `membership.Quarantine` holds just those two frames. The tree forms at its own speed, and all its new edges are vetted side by side.
+A held call stops the whole group ([B171](bugs/B171-a-waiting-node-holds-its-group.md)), so an unvetted edge gives no cause for one. Only speed rests on that.
 
-**Cost.** A join or a heal takes up to 1.65 s longer while any peer is off. So does a node's first meeting on a local network, by 1.25 s.
+**What else was tried.** Letting the call go 1.25 s after a member's first new edge gave heals of 5.7 and 7.4 s in `merge-storm`, against 6.3 s, and was dropped.
+Making the view at once, and holding sends, was only reasoned: every member would have to hold its sends, deliveries and store, and clients would be shown the revoked device.
+Knocks every few seconds from every node broke the figures for idle traffic, and were thinned to those of D9.
 
-**What is left.** Those two exceptions, in which the revocation still arrives as soon as a knowing node is heard. And for 5 s after a member has admitted one device, or during a roll call, it takes an attachment without a greeting unvetted, since the members of a merging tree move about.
+**Cost.** A join or a heal takes up to 2 s longer while any peer is off, and a node's first meeting on a local network 1.25 s. A call that passes an unvetted edge holds the group's sends for as long.
+In `merge-storm` the link fails again in mid-merge, and the last fragments meet 3 s after that. Its slowest heal is therefore about 6 s, against a bar of 5 s. Sharing one wait among devices that come close together might keep the bar, but is B702 again.
+
+**What is left.** Only the two members at a new edge ask. The device learns who belongs to the group while it waits.

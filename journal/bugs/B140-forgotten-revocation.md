@@ -17,6 +17,8 @@ The authority is offline, no clock is trusted, and the device acts the same in b
 In the second, promise 6 wants a key within 10 s. So in the first it shares one, until any node that knows reaches it. A longer wait only moves that moment, and credentials that expire would need a clock, and would lock out a team that is cut off.
 A node that never heard, on the other side of a split, is in the same place. What remains is a node that has lost both copies, or could write only one, and whose given peers are all cut off for a second, or do not know. The same goes for one that was off when the word went round.
 
+A node with company once did not ask about a far device if a far given peer had spoken. [That exception is gone](../asking-before-trusting.md): see `AskBeforeTrustTest.soDoTwoSidesThatEachSpanSites`.
+
 The wait first held up the whole group, which is [B171](B171-a-waiting-node-holds-its-group.md).
 
 **Test.** `RevocationIT.itOutlastsAnEmptiedStateDirectory`, `StateDirectoryTest`, and `ForgottenRevocationTest`, whose `itSharesNoKeyWithIt` is the first world, and is expected to fail. On real processes, the promise check's episode with the 3 s cut now holds.

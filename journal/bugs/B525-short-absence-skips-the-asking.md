@@ -1,11 +1,11 @@
-# B525: a node that was alone for under 5 s does not ask for revocations (open)
+# B525: a node that was alone for under 5 s does not ask for revocations
 
 **Found by** a tester of the fixes, a model.
 
 **How it showed.** A device that had been revoked about 4 s earlier read a kept message and four or five live ones.
 
-**Cause.** `Quarantine` trusts the members of the view before for 5 s.
+**Cause.** `Quarantine` trusted the members of the view before for 5 s.
 
-**Fix.** None was tried.
+**Fix.** [The wait has moved to the roll call](../asking-before-trusting.md), where it needs no exception. That page has the cost.
 
-**Test.** `AskBeforeTrustTest.soDoesOneThatWasAloneOnlyForAMoment`, expected to fail.
+**Test.** `AskBeforeTrustTest.soDoesOneThatWasAloneOnlyForAMoment`.

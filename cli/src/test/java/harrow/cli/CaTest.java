@@ -15,8 +15,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Comparator;
-import jdk.jfr.consumer.RecordedEvent;
+import java.util.ArrayList;
+import java.nio.file.StandardWatchEventKinds;
+import java.nio.file.WatchKey;
+import java.nio.file.WatchService;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.BeforeEach;
@@ -143,30 +145,33 @@ class CaTest {
 
   @Test
   void everyDirectoryThatChangesIsSynced() throws IOException {
-    assertThat(syncedBy("issue ~/ca --groups a --out ~/new cleo"))
+    try (Recording recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      succeed("issue ~/ca --groups a --out ~/new cleo");
+      recording.dump(home.resolve("recording"));
+    }
+    assertThat(RecordingFile.readAllEvents(home.resolve("recording")))
+        .map(event -> Path.of(event.getString("path")))
         .contains(home, home.resolve("ca"), home.resolve("new"), home.resolve("new/cleo"));
   }
 
   @Test
-  void anIssueThatIsKilledLeavesNoKeyWithoutItsOtherFiles() throws IOException {
-    assertThat(syncedBy("issue ~/ca --groups a --out ~/new cleo dan"))
-        .filteredOn(path -> !Files.isDirectory(path))
-        .map(path -> path.toString().contains(CredentialFiles.DEVICE_KEY))
-        .endsWith(false, true, true);
-  }
-
-  private List<Path> syncedBy(String line) throws IOException {
-    try (Recording recording = new Recording()) {
-      recording.enable("jdk.FileForce").withoutThreshold();
-      recording.start();
-      succeed(line);
-      recording.dump(home.resolve("recording"));
+  void anIssueThatIsKilledLeavesNoKeyWithoutItsOtherFiles() throws Exception {
+    Path out = Files.createDirectories(home.resolve("new/cleo"));
+    List<String> made = new ArrayList<>();
+    try (WatchService watcher = out.getFileSystem().newWatchService()) {
+      out.register(watcher, StandardWatchEventKinds.ENTRY_CREATE);
+      succeed("issue ~/ca --groups a --out ~/new cleo");
+      while (!made.contains("device.key")) {
+        WatchKey changes = watcher.take();
+        changes.pollEvents().forEach(event -> made.add(event.context().toString()));
+        changes.reset();
+      }
     }
-    return RecordingFile.readAllEvents(home.resolve("recording")).stream()
-        .sorted(Comparator.comparing(RecordedEvent::getStartTime))
-        .map(event -> Path.of(event.getString("path")))
-        .filter(path -> path.startsWith(home))
-        .toList();
+
+    assertThat(made.subList(0, made.indexOf("device.key")))
+        .contains("credential", "authority", "pass", "peers");
   }
 
   @ParameterizedTest

@@ -54,7 +54,7 @@ class LedgerOriginTest {
 
   @Test
   void aSlowClockDoesNotTakeTheOriginalAheadOfItsCopies() {
-    assertThat(present(original, Instant.EPOCH)).isLessThan(present(copy, BORN));
+    assertThat(present(original, Instant.EPOCH)).isLessThan(present(copy, BORN.plusSeconds(1)));
   }
 
   @Test

@@ -84,16 +84,13 @@ final class Quarantine {
     if (!(frame instanceof RollCallFrame step && (step instanceof Call || step instanceof Answer))) {
       return false;
     }
-    if (isNeighbour(from) ? admits(from) : isListed(from)) {
-      waits.remove(from);
-      return false;
-    }
-    if (waits.get(from) instanceof Wait wait) {
+    // A roll call declines whoever is no neighbour.
+    if (isNeighbour(from) && !admits(from) && waits.get(from) instanceof Wait wait) {
       wait.held = step;
-    } else {
-      decline(from, step);
+      return true;
     }
-    return true;
+    waits.remove(from);
+    return false;
   }
 
   void onReset(Link link) {

@@ -12,6 +12,7 @@ import harrow.protocol.link.Vetting;
 import harrow.protocol.service.Service;
 import harrow.protocol.station.Promised;
 import harrow.protocol.station.Station;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +30,8 @@ public final class Vetter implements Service, Vetting {
   /** A question counts if it left this long after the device turned up, which outlasts a fade. */
   private static final long LAG_US = 2 * Promised.FADE_US;
 
-  private static final long REPEAT_US = Promised.FADE_US;
+  /** Devices that turn up this close together share their last question. */
+  private static final long SHARED_US = Promised.FADE_US / 2;
 
   /** A revocation has this long to take effect, so an answer is good for as long. */
   private static final long FRESH_US = Promised.SPLIT_US;
@@ -62,8 +64,10 @@ public final class Vetter implements Service, Vetting {
   /** A merge deals with a device several times, and on a slow path those are seconds apart. */
   private final Map<Link, Long> clearedUs = new HashMap<>();
 
-  private Round latest = new Round(LONG_AGO, LONG_AGO);
-  private Round previous = latest;
+  /** Those that have yet to be counted, oldest first, and when the latest left. */
+  private final ArrayDeque<Round> rounds = new ArrayDeque<>();
+
+  private long roundUs = LONG_AGO;
 
   /** The node has what every peer knew that could be reached at that time. */
   private long informedUs = LONG_AGO;
@@ -172,17 +176,20 @@ public final class Vetter implements Service, Vetting {
       askForDigest(device);
       return false;
     }
+    long countsFromUs =
+        Math.min(Math.max(arrivalOf(device, wasLost), awakeUs), sinceUs + FRESH_US) + LAG_US;
     if (!isAnswerComing(device, sinceUs)) {
-      for (Round round : List.of(previous, latest)) {
-        informedUs = station.agenda.due(round.dueUs) ? round.askedUs : informedUs;
+      while (!rounds.isEmpty() && station.agenda.due(rounds.element().dueUs)) {
+        informedUs = rounds.remove().askedUs;
       }
-      long cameUs = Math.min(Math.max(arrivalOf(device, wasLost), awakeUs), sinceUs + FRESH_US);
-      if (informedUs >= cameUs + LAG_US && !isStale(informedUs)) {
+      if (informedUs >= countsFromUs && !isStale(informedUs)) {
         clearedUs.put(device, station.nowUs());
         return true;
       }
     }
-    if (station.agenda.due(latest.askedUs + REPEAT_US)) {
+    long nextUs = roundUs + LAG_US;
+    if (station.agenda.due(
+        roundUs < countsFromUs ? Math.clamp(countsFromUs, roundUs + SHARED_US, nextUs) : nextUs)) {
       ask(unheard);
     }
     for (Address peer : unheard) {
@@ -232,7 +239,7 @@ public final class Vetter implements Service, Vetting {
   private boolean isCurrent(Link link, long awakeUs) {
     return link.isLively()
         && hasAnsweredSince(link, awakeUs)
-        && (!link.isSilent() || link.hasAnswered(station.nowUs() - REPEAT_US - link.longRttUs()))
+        && (!link.isSilent() || link.hasAnswered(station.nowUs() - Promised.FADE_US - link.longRttUs()))
         && subscribedUs.containsKey(link)
         && !exchange.awaits(link);
   }
@@ -290,10 +297,11 @@ public final class Vetter implements Service, Vetting {
   private void ask(List<Address> unheard) {
     long nowUs = station.nowUs();
     long knockUs = station.effects.localNetworks().isEmpty() ? 0 : LOCAL_US;
-    previous = latest;
-    latest =
+    roundUs = nowUs;
+    rounds.removeIf(round -> isStale(round.askedUs));
+    rounds.add(
         new Round(
-            nowUs, nowUs + unheard.stream().mapToLong(this::patienceUs).reduce(knockUs, Math::max));
+            nowUs, nowUs + unheard.stream().mapToLong(this::patienceUs).reduce(knockUs, Math::max)));
     if (station.isBriefed()) {
       // A joiner cannot look for its group meanwhile, so it must not give up on that.
       station.briefedUs = nowUs;
@@ -303,12 +311,24 @@ public final class Vetter implements Service, Vetting {
     for (Address peer : unheard) {
       if (named.contains(peer)) {
         links.guess(peer);
+        if (mayNeedTcp(peer)) {
+          links.dialOverTcp(peer);
+        }
       } else if (links.at(peer) instanceof Link link) {
         link.probeAtLeisure();
       } else if (station.isOnLocalNetwork(peer) || links.budget().hasSpare()) {
         links.guess(peer);
       }
     }
+  }
+
+  /** Its silence shows nothing if it is a relay, and UDP is blocked (W8). */
+  private boolean mayNeedTcp(Address peer) {
+    return station.effects.hasTcp()
+        && peer.isPublic()
+        && !station.isOnLocalNetwork(peer)
+        && (!(links.at(peer) instanceof Link link)
+            || (links.relays().contains(link) && link.isSilent()));
   }
 
   private long patienceUs(Address peer) {

@@ -5,6 +5,7 @@ import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harrow.protocol.api.Address;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Memory;
 import harrow.protocol.api.Status;
@@ -44,6 +45,23 @@ class AskBeforeTrustTest {
     cho.wake();
     cho.start().join(GROUP);
     meetBenFirst(List.of(cho));
+  }
+
+  @Test
+  void andARelayThatOnlyTcpReaches() {
+    Machine relay = field.add("relay", "cloud", "");
+    relay.relay = true;
+    relay.moveTo(Address.v4(0xcb007101, 7400));
+    relay.start().revoke(ben);
+    field.onlyTcpPort = 443;
+    ana.tcp = true;
+    ben.start().join(GROUP);
+    field.run(Promised.SPLIT_US);
+
+    ana.start(ben, relay).join(GROUP);
+    field.run(Promised.HEAL_US);
+
+    assertNoViewWithBen(ana);
   }
 
   @Test

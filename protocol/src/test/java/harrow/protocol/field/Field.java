@@ -111,6 +111,8 @@ final class Field extends Network {
         if (to.equals(tcpAddressOf(receiver)) && !isBlocked(sender, receiver)) {
           Address source = tcpAddressOf(sender);
           at(nowUs() + farUs, () -> inject(source, receiver.address(), datagram));
+        } else if (to.equals(receiver.address()) && receiver.site.equals(sender.site)) {
+          super.carry(from, to, datagram);
         }
       }
     }
