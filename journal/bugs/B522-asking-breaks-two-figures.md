@@ -2,8 +2,9 @@
 
 **Found by** the tests, once [R7](../asking-before-trusting.md) was in.
 
-**How it shows.** A twin takes over in a mean of up to 5.63 s, against 5.5, and in one draw of 24 not within 10 s. A comparison of registers takes 1,246 bytes, against 1,200.
+**How it shows.** A twin takes over in a mean of a little over 5.5 s. The slowest heal of `merge-storm` takes about 6 s, against a bar of 5 s and a deadline of 10 s.
 
-**Cause.** A device now waits while it is asked about. The further bytes were not traced. The fix closes a leak, so it stays, and so do both figures.
+**Cause.** A device now waits while it is asked about. The fix closes a leak, so it stays, and so do both figures. That page says what was tried.
+A third figure, the bytes of a comparison of registers, holds again since the wait left the tree's door.
 
-**Test.** `TakeoverTest.evenOnLongPathsIfTheFirstLeavesPolitely` and `RegisterTest.comparingCostsInProportionToWhatDiffers`, listed in `security`'s `open-bugs.txt`.
+**Test.** `TakeoverTest.evenOnLongPathsIfTheFirstLeavesPolitely`, listed in `security`'s `open-bugs.txt`, and that bar of `merge-storm`, which is expected to break.

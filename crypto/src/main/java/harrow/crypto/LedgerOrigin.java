@@ -23,8 +23,7 @@ record LedgerOrigin(GenerationClock clock, Instant usedAt, int floor) {
   private static final String HEAD = "harrow-origin-2 ";
   private static final Pattern LINE =
       Pattern.compile(HEAD + "(\\d{1,15}) (\\d{1,15}) (\\d{1,9}) ?(.*)");
-  private static final Pattern FORMER_LINE =
-      Pattern.compile("harrow-origin-1 copy (\\d{1,9})");
+  private static final Pattern FORMER_LINE = Pattern.compile("harrow-origin-1 copy (\\d{1,9})");
   private static final int MAX_BYTES = 256;
 
   /** While the floor is ahead of the clock, a copy outruns a hundred revocations of a name. */
@@ -69,7 +68,8 @@ record LedgerOrigin(GenerationClock clock, Instant usedAt, int floor) {
     // A clock that is plainly slow cannot say how old a backup is. Its error is the only measure.
     Instant latest = usedAt.isAfter(clock.born()) ? usedAt : clock.born();
     int byClock =
-        clock.generationAt(now.isBefore(latest) ? latest.plus(Duration.between(now, latest)) : time);
+        clock.generationAt(
+            now.isBefore(latest) ? latest.plus(Duration.between(now, latest)) : time);
     return new LedgerOrigin(clock, time, byClock >= floor ? byClock : floor + BLIND_LEAP);
   }
 

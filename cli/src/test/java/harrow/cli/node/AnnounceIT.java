@@ -41,8 +41,7 @@ class AnnounceIT {
     CertificateAuthority deputy = useADeputy();
     deputy.revoke("ben");
     Path later = directory.resolve("later");
-    CredentialFiles.saveIdentity(
-        later, deputy.issue("ben", List.of("ops"), Entropy.system()));
+    CredentialFiles.saveIdentity(later, deputy.issue("ben", List.of("ops"), Entropy.system()));
     try (Line atAna = ana.start().connect().join();
         Line _ = ben.with("credentials", later).start().connect().join()) {
       atAna.awaitMembers(2);

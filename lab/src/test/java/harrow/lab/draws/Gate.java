@@ -83,13 +83,18 @@ final class Gate {
     int most = mostRuns(trial, baseline);
     boolean doubtful =
         all.failures().p() < DOUBTFUL_RATE || sign.p() < DOUBTFUL_SIGN || all.hasNewKind();
-    if (harm.isEmpty() && doubtful && draws.size() < most) {
+    Optional<String> mended =
+        trial
+            .openBar()
+            .filter(open -> draws.stream().noneMatch(open::isBrokenBy))
+            .map(open -> open.bug() + " no longer shows here: make its bar an ordinary one");
+    if (harm.isEmpty() && (doubtful || mended.isPresent()) && draws.size() < most) {
       return look(trial, baseline, draws, Math.min(3 * draws.size(), most));
     }
     Comparison first =
         new Comparison(baseline.runs(), draws.subList(0, firstRuns(trial, baseline)));
     return CompletableFuture.completedFuture(
-        new Ruling(trial, first.failures(), all.failures(), harm));
+        new Ruling(trial, first.failures(), all.failures(), harm.or(() -> mended)));
   }
 
   static Optional<String> unsafe(Trial trial, List<Draw> draws) {

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -29,6 +30,20 @@ class GateTest {
     IntFunction<Draw> unsafe = run -> run == 1 ? drawWith("one_key at 1 s: two keys") : PASSED;
 
     assertThat(judge(unsafe, unsafe).harm()).get().asString().contains("draw 1", "two keys");
+  }
+
+  @Test
+  void aBarThatIsExpectedToBreakIsRedOnceItHoldsAndExcusesNothingElse() {
+    Draw slow = new Draw(Map.of(), Map.of("heal_max", 6000.0));
+
+    assertThat(harmWithOpenBar(run -> run == 4 ? slow : PASSED)).isEmpty();
+    assertThat(harmWithOpenBar(_ -> PASSED)).get().asString().contains("no longer shows");
+    assertThat(harmWithOpenBar(_ -> slow.and(late(0.1)))).get().asString().contains("late");
+  }
+
+  private static Optional<String> harmWithOpenBar(IntFunction<Draw> run) {
+    Trial trial = new Trial("example", run).expectedToBreak("B1", Bar.Figure.HEAL_MAX.atMost(5000));
+    return new Gate(Runnable::run).judge(trial, Baseline.NONE).join().harm();
   }
 
   @Test

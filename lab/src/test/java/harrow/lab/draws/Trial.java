@@ -3,6 +3,7 @@ package harrow.lab.draws;
 import harrow.lab.plan.Plan;
 import harrow.lab.report.Report;
 import harrow.lab.sim.Simulation;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
@@ -13,7 +14,14 @@ import java.util.function.IntFunction;
  *
  * @param seeds how many runs make up one draw: 1, but for the hunts
  */
-public record Trial(String name, int seeds, IntFunction<Draw> run) {
+public record Trial(String name, int seeds, IntFunction<Draw> run, Optional<OpenBar> openBar) {
+  /** A bar that an open bug breaks. Like a test marked so, it is expected to fail. */
+  record OpenBar(String bug, Bar bar) {
+    boolean isBrokenBy(Draw draw) {
+      return draw.figures().getOrDefault(bar.figure().key(), 0.0) > bar.limit();
+    }
+  }
+
   static final int CORES =
       Integer.getInteger("harrow.lab.cores", Runtime.getRuntime().availableProcessors());
 
@@ -22,6 +30,14 @@ public record Trial(String name, int seeds, IntFunction<Draw> run) {
 
   Trial(String name, IntFunction<Draw> run) {
     this(name, 1, run);
+  }
+
+  public Trial(String name, int seeds, IntFunction<Draw> run) {
+    this(name, seeds, run, Optional.empty());
+  }
+
+  Trial expectedToBreak(String bug, Bar bar) {
+    return new Trial(name, seeds, run, Optional.of(new OpenBar(bug, bar)));
   }
 
   /** The function takes a seed, from 1, and a draw. */

@@ -65,6 +65,10 @@ class TrialsTest {
     if (ruling.harm().isPresent()) {
       throw new AssertionError(ruling.toString());
     }
+    ruling
+        .trial()
+        .openBar()
+        .ifPresent(open -> System.out.println("expected to fail, and did: " + open.bug()));
     if (ruling.failures().after() > 0) {
       System.out.println("an open bug showed in " + ruling);
     }

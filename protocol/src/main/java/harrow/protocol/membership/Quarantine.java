@@ -81,7 +81,8 @@ final class Quarantine {
 
   /** Keeps back a frame that would make a key with an unvetted device, and says if it did. */
   boolean holdsBack(Link from, Frame.ForGroup frame) {
-    if (!(frame instanceof RollCallFrame step && (step instanceof Call || step instanceof Answer))) {
+    if (!(frame instanceof RollCallFrame step
+        && (step instanceof Call || step instanceof Answer))) {
       return false;
     }
     // A roll call declines whoever is no neighbour.

@@ -36,7 +36,13 @@ final class Reporter {
   private boolean carriedOn;
 
   Reporter(
-      Agenda agenda, String group, Tree tree, Views views, Muster muster, Probation probation, Quarantine quarantine) {
+      Agenda agenda,
+      String group,
+      Tree tree,
+      Views views,
+      Muster muster,
+      Probation probation,
+      Quarantine quarantine) {
     this.quarantine = quarantine;
     this.probation = probation;
     this.muster = muster;

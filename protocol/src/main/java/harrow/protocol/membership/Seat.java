@@ -95,8 +95,7 @@ final class Seat implements Surroundings {
     tree = new Tree(station, group, Rank.of(group, station.contact()));
     probation = new Probation(station, views);
     quarantine = new Quarantine(station.agenda, tree, vetting, this::misses);
-    Offers offers =
-        new Offers(station, links, tree, probation::keepsWaiting, views::hasLeaverOn);
+    Offers offers = new Offers(station, links, tree, probation::keepsWaiting, views::hasLeaverOn);
     overlay = new Overlay(station, links, group, tree, offers);
     candidacy = new Candidacy(station, tree);
     candidacy.rankAsJoiner(overlay.uplinkClass());
@@ -104,7 +103,8 @@ final class Seat implements Surroundings {
     farewells = new Farewells(views);
     traffic = new Traffic(station, tree, views, rekey, farewells);
 
-    reporter = new Reporter(station.agenda, group, tree, views, overlay.muster, probation, quarantine);
+    reporter =
+        new Reporter(station.agenda, group, tree, views, overlay.muster, probation, quarantine);
     alarms = new Alarms(station.agenda);
     coordinator = new Coordinator(station, tree, overlay.muster, alarms, knowsPeers);
     unlisted = new Unlisted(station, group, tree, views, farewells);

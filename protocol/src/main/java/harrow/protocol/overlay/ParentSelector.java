@@ -239,9 +239,7 @@ public final class ParentSelector {
     search.poll(candidates(taken), tree.roundTripUs(), this::askIfPresent);
     List<Offer> all = new ArrayList<>(offers.usable());
     for (Sweep.Target target : search.targets()) {
-      if (target.hasAnswered()
-          && target.link.mayJoin(tree.group())
-          && !offers.has(target.link)) {
+      if (target.hasAnswered() && target.link.mayJoin(tree.group()) && !offers.has(target.link)) {
         all.add(Offer.ofRank(target.link, target.member.rank(), target.sinceUs));
       }
     }

@@ -239,7 +239,8 @@ public final class Vetter implements Service, Vetting {
   private boolean isCurrent(Link link, long awakeUs) {
     return link.isLively()
         && hasAnsweredSince(link, awakeUs)
-        && (!link.isSilent() || link.hasAnswered(station.nowUs() - Promised.FADE_US - link.longRttUs()))
+        && (!link.isSilent()
+            || link.hasAnswered(station.nowUs() - Promised.FADE_US - link.longRttUs()))
         && subscribedUs.containsKey(link)
         && !exchange.awaits(link);
   }
@@ -301,7 +302,8 @@ public final class Vetter implements Service, Vetting {
     rounds.removeIf(round -> isStale(round.askedUs));
     rounds.add(
         new Round(
-            nowUs, nowUs + unheard.stream().mapToLong(this::patienceUs).reduce(knockUs, Math::max)));
+            nowUs,
+            nowUs + unheard.stream().mapToLong(this::patienceUs).reduce(knockUs, Math::max)));
     if (station.isBriefed()) {
       // A joiner cannot look for its group meanwhile, so it must not give up on that.
       station.briefedUs = nowUs;
