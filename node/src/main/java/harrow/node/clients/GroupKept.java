@@ -1,5 +1,6 @@
 package harrow.node.clients;
 
+import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.wire.MalformedException.require;
 
 import harrow.crypto.Credential;
@@ -157,10 +158,14 @@ final class GroupKept {
     if (!desk.jobs.offer(
         group,
         512 + message.payload().bytes().length,
-        replica -> replica.kept().onLive(author, live, place))) {
+        replica -> {
+          if (replica.kept().onLive(author, live, place)) {
+            message.dateMs().ifPresent(dateMs -> replica.kept().backdate(id, dateMs * MS));
+          }
+        })) {
       miss();
     }
-    hearers.forEach(inbox -> inbox.onLive(id));
+    hearers.forEach(inbox -> inbox.onLive(id, live.post()));
     // Another member could send it again under its author's name, and only the first copy is news.
     boolean proved = isFirstCopy(feed, live.post().seq()) && !isRevoked.test(author);
     return new Event.Message(

@@ -9,8 +9,10 @@ import harrow.protocol.store.Had;
 import harrow.protocol.store.PostReader;
 import harrow.protocol.store.Replica;
 import harrow.protocol.store.Unread;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.Function;
@@ -23,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class Inbox extends PageFeed<PostReader.Page<Cursor>> {
   /** Overflow forgets the oldest, whose acknowledgement is then taken for the true message's. */
   private static final int MAX_UNCHECKED = 16 << 10;
+
+  /** Beyond it, a client knows a replaced message only by its order. */
+  private static final int MAX_REPLACEMENTS = 256;
 
   private final Session session;
   private Unread unread;
@@ -46,6 +51,10 @@ final class Inbox extends PageFeed<PostReader.Page<Cursor>> {
 
   private Had beforeGap = new Had();
 
+  /** By author and key, the time of what has come live while a page was being read. */
+  private final Map<List<String>, Long> replacements = new HashMap<>();
+
+  private boolean isReading;
   private @Nullable Cursor cursor;
   private Event.@Nullable View readIn;
 
@@ -58,7 +67,10 @@ final class Inbox extends PageFeed<PostReader.Page<Cursor>> {
     }
   }
 
-  void onLive(MessageId id) {
+  void onLive(MessageId id, Post post) {
+    if (isReading && !post.body().key().isEmpty() && replacements.size() < MAX_REPLACEMENTS) {
+      replacements.merge(List.of(id.author(), post.body().key()), post.timeUs(), Math::max);
+    }
     told.add(id);
     awaitAcknowledgement(id);
   }
@@ -123,6 +135,8 @@ final class Inbox extends PageFeed<PostReader.Page<Cursor>> {
     more.addAll(told);
     told = new Had();
     readIn = desk.openView(group);
+    replacements.clear();
+    isReading = true;
     return replica -> unread.next(replica.kept(), after, more, maxBytes);
   }
 
@@ -134,6 +148,7 @@ final class Inbox extends PageFeed<PostReader.Page<Cursor>> {
   @Override
   boolean onPage(PostReader.Page<Cursor> page) {
     handed = new Had();
+    isReading = false;
     // A gap may be for what has come live while the read waited for the disk.
     doubtsGap =
         !doubtsGap
@@ -145,7 +160,7 @@ final class Inbox extends PageFeed<PostReader.Page<Cursor>> {
     }
     for (PostReader.Entry entry : page.entries()) {
       if (entry instanceof PostReader.Message message) {
-        if (told.contains(message)) {
+        if (told.contains(message) || isReplaced(message)) {
           continue;
         }
         told.add(message.id());
@@ -159,6 +174,12 @@ final class Inbox extends PageFeed<PostReader.Page<Cursor>> {
     cursor = page.next();
     keepToBudget();
     return !page.last();
+  }
+
+  private boolean isReplaced(PostReader.Message message) {
+    Post post = message.post();
+    return replacements.getOrDefault(List.of(message.id().author(), post.body().key()), 0L)
+        > post.timeUs();
   }
 
   /** Beyond the budget it goes on as if its client had reconnected, which can only repeat. */

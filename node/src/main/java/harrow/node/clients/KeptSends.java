@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -112,6 +113,11 @@ final class KeptSends {
                   null, "it was only for view " + asked.view() + ", which has ended", true));
           return;
         }
+        long sinceMs = asked.dateMs().orElse(desk.nowUs() / MS);
+        if (sinceMs <= desk.nowUs() / MS - 1000L * request.keepS()) {
+          done.accept(new Store.Answer<>(null, "its keep_s has passed since its date", true));
+          return;
+        }
         author = GroupKept.nameOf(open.me());
         Belonging belonging = kept.followBelonging();
 
@@ -131,7 +137,12 @@ final class KeptSends {
         Payload payload = live.toPayload();
         dispatched.put(id, payload);
         desk.sends.identify(rest, id.text());
-        desk.dispatch(session, group, rest.carrying(payload, rest.dateMs()).onlyFor(readers));
+        rest.dateMs()
+            .ifPresent(sinceMs ->
+                desk.jobs.tell(group, replica -> replica.kept().backdate(id, sinceMs * MS)));
+        // Its life runs on wherever the live copy waits (H9).
+        OptionalLong dateMs = OptionalLong.of(rest.dateMs().orElse(desk.nowUs() / MS));
+        desk.dispatch(session, group, rest.carrying(payload, dateMs).onlyFor(readers));
         if (manifest != null) {
           desk.jobs.tell(group, Replica::announce);
         }

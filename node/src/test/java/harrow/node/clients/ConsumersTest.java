@@ -11,6 +11,8 @@ import harrow.crypto.Identity;
 import harrow.node.clients.Pair.Client;
 import harrow.node.store.InlineStore;
 import harrow.protocol.api.Payload;
+import harrow.protocol.api.Priority;
+import harrow.protocol.api.Result;
 import harrow.protocol.kept.Cursor;
 import harrow.protocol.kept.LivePost;
 import harrow.protocol.kept.MessageId;
@@ -24,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -250,10 +253,59 @@ class ConsumersTest {
     return store;
   }
 
+  @Test
+  void aKeyedMessageThatIsReplacedWhileItIsReadIsNotTold() {
+    keepUnder("bridge", 60, "go");
+    disk.answersNothing = true;
+    Client client = consumer("sub");
+    keepUnder("bridge", 60, "cancel");
+    disk.answersNothing = false;
+    pair.runFor(SECOND);
+
+    assertThat(textsOf(client)).containsExactly("cancel");
+  }
+
+  @Test
+  void aMessagesLifeCountsFromItsDateAtEveryNode() {
+    keepSince(5000, 8, "cross now");
+    assertThat(textsOf(consumer("soon"))).containsExactly("cross now");
+    pair.runFor(3 * SECOND);
+
+    assertThat(textsOf(consumer("late"))).isEmpty();
+    assertThat(textsOf(join(pair.new Client(pair.bo), "late"))).isEmpty();
+  }
+
+  @Test
+  void oneThatIsOlderThanThatIsRefused() {
+    keepSince(5000, 4, "cross now");
+
+    assertThat(sender.await(Notice.Outcome.class).result()).isInstanceOf(Result.Refused.class);
+  }
+
+  @Test
+  void oneWithoutADateBearsThatOfItsSaving() {
+    Client hearer = consumer("sub");
+    keep(60, "cross now");
+
+    assertThat(hearer.await(Notice.Message.class).message().dateMs()).isPresent();
+  }
+
+  private void keepSince(long ageMs, int keepS, String text) {
+    Payload payload = new Payload(text.getBytes(UTF_8), true);
+    var date = OptionalLong.of(pair.nowUs / MS - ageMs);
+    var send = new Request.Send(GROUP, "r", payload, 1000, 0, Priority.NORMAL, "", date);
+    ask(sender, new KeptRequest.Keep(send, keepS, "", null));
+    pair.runFor(SECOND);
+  }
+
   private void keep(int keepS, String... texts) {
+    keepUnder("", keepS, texts);
+  }
+
+  private void keepUnder(String key, int keepS, String... texts) {
     for (String text : texts) {
       var send = new Request.Send(GROUP, "r", new Payload(text.getBytes(UTF_8), true));
-      ask(sender, new KeptRequest.Keep(send, keepS, "", null));
+      ask(sender, new KeptRequest.Keep(send, keepS, key, null));
     }
     pair.runFor(SECOND);
   }

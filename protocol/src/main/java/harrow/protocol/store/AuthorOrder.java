@@ -29,7 +29,7 @@ final class AuthorOrder {
   /**
    * One that has expired while it waited stays for this long, so that clients can be told of it.
    */
-  private static final long READING_US = 10 * SECOND;
+  static final long READING_US = 10 * SECOND;
 
   private record Waiting(Feed feed, PostStorage.Row row, boolean follows) {}
 

@@ -226,8 +226,19 @@ public final class Kept {
     }
   }
 
-  /** Takes a message that was delivered in its view, and whose signature the caller has checked. */
-  public void onLive(Credential author, LivePost live, RecentlyLive.Place place) {
+  /** Has a message that was stored just now expire as if it had been there since that time. */
+  public void backdate(MessageId id, long sinceUs) {
+    if (sinceUs < records.nowUs() - SECOND && posts().feeds.find(id) instanceof Feed feed) {
+      posts().backdate(feed, id.seq(), sinceUs);
+    }
+  }
+
+  /**
+   * Takes a message that was delivered in its view, and whose signature the caller has checked.
+   *
+   * @return whether it was new here
+   */
+  public boolean onLive(Credential author, LivePost live, RecentlyLive.Place place) {
     hasUncommitted = true;
     this.live.reach(place);
     inFlight.remove(live.id(author.name()));
@@ -239,10 +250,12 @@ public final class Kept {
     if (feed != null && feed.had.contains(post.seq())) {
       ownCameBack |= feed.inFlight.remove(post.seq());
       posts().order.stir(feed);
-    } else if (feed == null
-        || (posts().mayHold(feed) && !posts().merge(feed, post, NEVER, false, true))) {
+      return false;
+    }
+    if (feed == null || (posts().mayHold(feed) && !posts().merge(feed, post, NEVER, false, true))) {
       onMissed(place);
     }
+    return true;
   }
 
   private @Nullable Feed feedOf(Credential author, LivePost live) {

@@ -162,6 +162,21 @@ final class Posts {
     return feed.author.name().equals(records.self().name()) && !feeds.isVoid(feed);
   }
 
+  /** One whose time is over already was delivered in its view, so followers must yet be told. */
+  void backdate(Feed feed, long seq, long sinceUs) {
+    if (find(feed, seq) instanceof HeldPost held) {
+      long untilUs = Math.min(held.row().dueUs(), sinceUs + held.post().body().keepS() * SECOND);
+      boolean isOver = untilUs < records.nowUs() + SECOND;
+      untilUs = isOver ? records.nowUs() + AuthorOrder.READING_US : untilUs;
+      rows.rewrite(
+          feed.key(),
+          seq,
+          untilUs,
+          isOver ? HeldPost.asOverdue(held.row().bytes()) : held.row().bytes());
+      dueUs = Math.min(dueUs, untilUs);
+    }
+  }
+
   /** Puts another copy of a message in its place. */
   void rewrite(HeldPost held, Post post) {
     Feed feed = held.feed();
