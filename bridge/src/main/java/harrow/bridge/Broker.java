@@ -301,9 +301,9 @@ final class Broker {
     return used.all();
   }
 
-  /** Those of them that it is out of at present. */
-  List<String> unheard() {
-    return groups().stream().filter(group -> lanes.of(group).view().isEmpty()).toList();
+  /** Whether the bridge is out of a group that these filters need. */
+  boolean isDeafTo(Subscriptions filters) {
+    return used.leaveUnserved(filters);
   }
 
   LocalTopics local() {

@@ -131,7 +131,7 @@ final class Connection extends SimpleChannelInboundHandler<MqttMessage> {
         end(Disconnect.QUOTA_EXCEEDED, "it fell 16 MiB behind");
       }
     });
-    write(greeting.acceptance(session.resume(broker.unheard())));
+    write(greeting.acceptance(session.resume(broker.isDeafTo(session.subscriptions))));
     session.inbox.attach(channel, greeting.properties());
     broker.outbox(clientId).serve(reading);
     runHeld();

@@ -60,17 +60,16 @@ final class Session {
    * Begins a connection, and returns its Session Present. A session that has missed something is
    * called new, which is how MQTT can say so, but it still gets all that was kept for it.
    *
-   * @param unheard the groups that the bridge is out of, and of which it so goes on missing
-   *     messages
+   * @param deaf whether it goes on missing messages, since the bridge is out of one of its groups
    */
-  boolean resume(List<String> unheard) {
+  boolean resume(boolean deaf) {
     boolean present = whole && !unaware;
     unaware = !present && subscriptions.bytes() > 0;
     if (!present) {
       unreleased.clear();
       inbox.forgetPacketIds();
     }
-    whole = unheard.stream().noneMatch(subscriptions::needs);
+    whole = !deaf;
     graceBytes = inbox.isBehind() ? inbox.acknowledgedBytes() + Inbox.MOST_BYTES / 2 : 0;
     return present;
   }

@@ -2,6 +2,7 @@ package harrow.bridge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harrow.client.Event;
 import org.junit.jupiter.api.Test;
 
 /** What a client is owed when it, or the node, has been restarted. */
@@ -21,6 +22,15 @@ class RestartsTest extends Rig {
     channel.close();
     connect(STORED + "3406 000167 0001 32");
     assertThat(sent).map(Sent::body).containsExactly("1", "2");
+  }
+
+  @Test
+  void aSessionIsNotCalledWholeWhileTheDeviceIsOutOfAGroupThatItNames() {
+    say(STORED + "8206 0001 000167 01" + "e000");
+    broker.on(new Event.Left("g", "resigned", true));
+    connect(STORED + "e000");
+
+    assertThat(connect(STORED)).isEqualTo(ACCEPTED);
   }
 
   @Test

@@ -63,6 +63,8 @@ final class Stowaway {
           3 * SECOND,
           "its parent has vetted it (R7)",
           () -> received.stream().anyMatch(Lead.class::isInstance));
+    } else {
+      mesh.runFor(3 * SECOND);
     }
   }
 
