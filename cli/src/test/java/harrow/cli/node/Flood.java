@@ -18,7 +18,8 @@ import java.util.concurrent.locks.LockSupport;
  * they are forged; but here each can count what comes back to it.
  */
 final class Flood {
-  static final int PER_SECOND = 50_000;
+  /** Each of the seven kinds has over 8,300. */
+  static final int PER_SECOND = 58_350;
   private static final int FROM_EACH_ADDRESS = 25;
   private static final int ADDRESSES_OPEN = 500;
   private static final int TAG_AT = 13;
