@@ -430,6 +430,16 @@ class CaTest {
     assertThat(home.resolve("keys/ana/device.key")).hasContent(key);
   }
 
+  @Test
+  void alsoFromADirectoryThatDoesNotBearItsName() throws IOException {
+    Files.move(home.resolve("keys/ana"), home.resolve("credentials"));
+
+    assertThat(run("request --same-key --out ~/credentials ben").exit()).isOne();
+    succeed("request --same-key --out ~/credentials ana");
+
+    assertThat(show("~/credentials/request").get("name").asText()).isEqualTo("ana");
+  }
+
   private void copy(String from, String to) throws IOException, InterruptedException {
     assertThat(new ProcessBuilder("cp", "-aT", from, to).directory(home.toFile()).start().waitFor())
         .isZero();

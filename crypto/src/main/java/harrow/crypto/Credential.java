@@ -136,9 +136,12 @@ public final class Credential {
 
   /** Whether it {@link #follows} that one, for the same name and keys, and takes no grant away. */
   public boolean widens(Credential earlier) {
-    return follows(earlier.generation)
-        && Arrays.equals(holder(), earlier.holder())
-        && grantsAllOf(earlier);
+    return isLaterOfSameDevice(earlier) && grantsAllOf(earlier);
+  }
+
+  /** The same, whatever their grants. A restored authority can give the wider the lower number. */
+  public boolean isLaterOfSameDevice(Credential earlier) {
+    return follows(earlier.generation) && Arrays.equals(holder(), earlier.holder());
   }
 
   /** The name and the keys, which stay the same when a credential is widened. */

@@ -123,7 +123,12 @@ final class AnnounceCommand implements Callable<Integer> {
       List<Statement> others = new ArrayList<>(statements);
       others.removeAll(own);
       int taken = 0;
+      long startNs = System.nanoTime();
       for (int i = 0; i < others.size(); i++) {
+        if (TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs) > DISK_PATIENCE_MS) {
+          // Many short waits add up, as when a deputy is ended.
+          bypass.send(others.stream().skip(i).map(Statement::bytes));
+        }
         Stream<byte[]> later =
             Stream.concat(others.stream().skip(i + 1), own.stream()).map(Statement::bytes);
         taken +=

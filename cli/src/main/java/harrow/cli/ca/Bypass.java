@@ -12,7 +12,7 @@ import java.util.stream.Stream;
  * client meanwhile, so each goes by a connection of its own. Their answers are not read.
  */
 final class Bypass implements AutoCloseable {
-  /** Half of what a node serves. Overflow waits for the disk. */
+  /** Half of what a node serves. Overflow shares them, and so waits for one save. */
   private static final int MAX_CONNECTIONS = 128;
 
   private final Path socket;
@@ -28,9 +28,12 @@ final class Bypass implements AutoCloseable {
       return;
     }
     try {
-      for (byte[] statement : statements.limit(MAX_CONNECTIONS).toList()) {
-        clients.add(Client.connect(socket, _ -> {}));
-        clients.getLast().revoke(statement);
+      List<byte[]> all = statements.toList();
+      for (int i = 0; i < all.size(); i++) {
+        if (i < MAX_CONNECTIONS) {
+          clients.add(Client.connect(socket, _ -> {}));
+        }
+        clients.get(i % MAX_CONNECTIONS).revoke(all.get(i));
       }
     } catch (IOException _) {
       // The rest are handed over in their turn, and any failure is reported then.

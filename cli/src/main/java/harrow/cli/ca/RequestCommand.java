@@ -7,6 +7,7 @@ import harrow.crypto.KeyRequest;
 import harrow.crypto.Names;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -36,13 +37,14 @@ final class RequestCommand implements Callable<Integer> {
 
   @Option(
       names = "--same-key",
-      description =
-          "Ask for a new credential for the key that is there, which keeps the node's store.")
+      description = "Use the key in DIR/NAME/ or DIR/, which keeps the node's store.")
   private boolean sameKey;
 
   @Override
   public Integer call() throws IOException {
-    Path directory = out.resolve(Names.checkNode(name));
+    Path named = out.resolve(Names.checkNode(name));
+    // An installed device's directory need not bear its name.
+    Path directory = sameKey && Files.notExists(named) && holdsThisDevice(out) ? out : named;
     Path file = directory.resolve(CredentialFiles.REQUEST);
     DeviceKey key =
         sameKey
@@ -64,6 +66,11 @@ final class RequestCommand implements Callable<Integer> {
             + request.fingerprint());
     say.println("carry " + file + " to the authority, for `harrow ca sign`");
     return 0;
+  }
+
+  private boolean holdsThisDevice(Path directory) throws IOException {
+    return Files.exists(directory.resolve(CredentialFiles.DEVICE_KEY))
+        && CredentialFiles.loadIdentity(directory).name().equals(name);
   }
 
   private static DeviceKey newKeyIn(Path directory) throws IOException {

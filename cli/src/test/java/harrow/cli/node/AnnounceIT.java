@@ -184,6 +184,28 @@ class AnnounceIT {
     }
   }
 
+  /** Each answer takes a tenth of a second, and the last file must not wait for all of them. */
+  @Test
+  void manyShortWaitsDoNotAddUp() throws Exception {
+    List<String> line = new ArrayList<>(List.of(machine.launcher, "ca", "announce"));
+    for (int i = 0; i < 100; i++) {
+      Path file = directory.resolve("lost-" + i + ".revocation");
+      CredentialFiles.saveRevocation(file, machine.ca().revoke("lost-" + i, 0));
+      line.add(file.toString());
+    }
+    Path slow = directory.resolve("slow.sock");
+    line.add("--socket=" + slow);
+    try (Line atAna = ana.start().connect();
+        SlowSocket socket = new SlowSocket(slow, ana.socket, 100)) {
+      machine.start(directory.resolve("output"), line.toArray(String[]::new));
+
+      while (!atAna.status().get("revoked").toString().contains("lost-99")) {
+        Thread.sleep(50);
+      }
+      assertThat(socket.mostDelays()).isLessThan(99);
+    }
+  }
+
   /** A deputy follows no clock, so it revokes only as far as its ledger goes. */
   private CertificateAuthority useADeputy() throws Exception {
     var deputy = machine.ca().appoint(List.of("ben"), List.of("ops"), Entropy.system());

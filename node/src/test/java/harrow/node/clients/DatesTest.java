@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.protocol.api.Payload;
 import harrow.protocol.api.Priority;
+import harrow.testing.OpenBug;
 import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
@@ -158,6 +159,22 @@ class DatesTest {
     bo.heard.clear();
     ana.send("plain");
     assertThat(bo.await(Notice.Message.class).message().dateMs()).isEmpty();
+  }
+
+  @Test
+  @OpenBug(id = "B815", failsWith = "the date of a delayed message")
+  void aShortWaitInTheNetworkCountsToo() {
+    Pair.Client bo = pair.join(pair.bo);
+    bo.awaitMembers(2);
+    pair.runFor(2_000_000);
+    long dateMs = pair.nowUs / 1000;
+    send(ana, 1, dateMs);
+    ana.node.advance(pair.nowUs);
+    List<Runnable> detained = pair.detain();
+    pair.nowUs += 450_000;
+    detained.forEach(Runnable::run);
+
+    assertThat(dateAt(bo)).as("the date of a delayed message").isLessThan(dateMs + 200);
   }
 
   private static void send(Pair.Client client, int bytes, long dateMs) {

@@ -61,7 +61,10 @@ final class Reachability {
             || (probedUs > confirmedUs
                 && nowUs - Math.max(firstUnansweredUs, answeredUs) >= LIVELY_US);
     returnedUs = returns ? nowUs : returnedUs;
-    inTouchSinceUs = hasAnsweredLately(nowUs) ? inTouchSinceUs : nowUs;
+    boolean wasCut =
+        probedUs > confirmedUs
+            && sentUs - Math.max(firstUnansweredUs, confirmedUs) > Promised.FADE_US + SAME_PROBE_US;
+    inTouchSinceUs = hasAnsweredLately(nowUs) && !wasCut ? inTouchSinceUs : nowUs;
     confirmedUs = Math.max(confirmedUs, sentUs);
     answeredUs = nowUs;
   }

@@ -45,6 +45,8 @@ final class Quarantine {
   private final Predicate<String> isLost;
   private final Map<Link, Wait> waits = new LinkedHashMap<>();
   private Roster roster = Roster.EMPTY;
+  private Roster former = Roster.EMPTY;
+  private long decidedUs;
 
   Quarantine(Agenda agenda, Tree tree, Vetting vetting, Predicate<String> isLost) {
     this.agenda = agenda;
@@ -54,12 +56,14 @@ final class Quarantine {
   }
 
   void onDecided(Roster next) {
+    former = vetting.hasSlept() ? Roster.EMPTY : roster;
     roster = next;
+    decidedUs = agenda.nowUs();
   }
 
   /** Whether a key may be made with that neighbour now. If not, the node begins to vet it. */
   boolean admits(Link device) {
-    if (isListed(device) && !vetting.hasSlept()) {
+    if ((lists(roster, device) || hasStayed(device)) && !vetting.hasSlept()) {
       return true;
     }
     Wait wait = waits.getOrDefault(device, new Wait(agenda.nowUs()));
@@ -71,8 +75,16 @@ final class Quarantine {
     return false;
   }
 
+  /** One that a view has left out, though it never lost touch, is no more new than a member. */
+  private boolean hasStayed(Link device) {
+    return lists(former, device)
+        && device.isLively()
+        && device.inTouchSinceUs() < decidedUs
+        && device.hasAnswered(decidedUs);
+  }
+
   /** A revocation that spares the listed credential spares every later one, but no earlier. */
-  private boolean isListed(Link device) {
+  private static boolean lists(Roster roster, Link device) {
     int place = roster.indexOf(device.name());
     return place >= 0
         && !(device.credential() instanceof Credential proved

@@ -90,7 +90,7 @@ public final class Belongings {
         && registered != null
         && registered.credential().generation() > generation
         && station.credentials.find(registered.credential()) instanceof Credential later
-        && later.widens(held)) {
+        && later.isLaterOfSameDevice(held)) {
       generation = later.generation();
     }
     return new Belonging.Present(generation, member.contact().site(), held);

@@ -344,7 +344,7 @@ final class Register {
     return listed.generation() >= credential.generation()
         || (station.credentials.find(credential) instanceof Credential later
             && station.credentials.find(listed.credential()) instanceof Credential earlier
-            && later.widens(earlier));
+            && later.isLaterOfSameDevice(earlier));
   }
 
   boolean belongs(String device) {

@@ -17,6 +17,7 @@ import harrow.protocol.network.Node;
 import harrow.protocol.session.Dials;
 import harrow.protocol.station.Contact;
 import harrow.protocol.wire.Reader;
+import harrow.testing.OpenBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -107,6 +108,38 @@ class RelayPrivacyTest {
 
     assertThat(members.getLast().status().counters()).containsEntry("frames_rejected", 1L);
     assertThat(members.getLast().internals().links().fleetKey()).isNull();
+  }
+
+  @Test
+  @OpenBug(id = "B816", failsWith = "grants at the relay")
+  void aDeviceWithoutAPassShowsNoGrantsEither() throws IOException {
+    meet("on");
+
+    assertThat(relay.status().peers())
+        .flatMap(Status.Peer::grants)
+        .as("grants at the relay")
+        .isEmpty();
+  }
+
+  @Test
+  @OpenBug(id = "B817", failsWith = "sites at the relay")
+  void aRelayLearnsNoSite() throws IOException {
+    meet("nn");
+
+    assertThat(framesAtRelays)
+        .map(RelayPrivacyTest::text)
+        .as("sites at the relay")
+        .noneMatch(it -> it.contains("camp-"));
+  }
+
+  @Test
+  @OpenBug(id = "B817", failsWith = "claims that the relay can match")
+  void norWhoLooksForTheSameGroup() throws IOException {
+    meet("nn");
+
+    assertThat(claims().stream().map(Claim::group).distinct())
+        .as("claims that the relay can match")
+        .hasSizeGreaterThan(1);
   }
 
   private void assertNothingLeaked() {

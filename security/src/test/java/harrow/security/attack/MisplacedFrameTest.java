@@ -13,6 +13,7 @@ import harrow.protocol.frame.StreamFrame.Ordered;
 import harrow.protocol.ordering.View;
 import harrow.security.mesh.Host;
 import harrow.security.mesh.Implant;
+import harrow.testing.OpenBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -73,5 +74,22 @@ class MisplacedFrameTest {
     siege.mesh.runFor(100 * MS);
 
     assertThat(member.heard()).isEmpty();
+  }
+
+  @Test
+  @OpenBug(id = "B813", failsWith = "confirmed on a liar's word")
+  void aLeaveIsNotConfirmedWhileAMemberStillSends() {
+    Host leaver = siege.members.getLast();
+    siege.implants.values().forEach(implant -> implant.tamper((_, _) -> List.of()));
+    siege.implants.get(leaver).tamper((_, frame) -> List.of(frame));
+    leaver.leave(GROUP);
+    siege.mesh.runFor(100 * MS);
+    inRoot.say(leaver, new Released(GROUP, view.id(), view.roster().everyone()));
+    siege.mesh.runFor(100 * MS);
+
+    assertThat(siege.members.get(1).view(GROUP)).isNotNull();
+    assertThat(leaver.all(Event.Left.class))
+        .as("confirmed on a liar's word")
+        .noneMatch(Event.Left::confirmed);
   }
 }

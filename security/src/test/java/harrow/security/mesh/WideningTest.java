@@ -7,19 +7,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import harrow.crypto.Credential;
+import harrow.crypto.CredentialFiles;
+import harrow.crypto.DeviceKey;
 import harrow.crypto.Identity;
 import harrow.protocol.api.Belonging;
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Priority;
 import harrow.protocol.api.Result;
 import harrow.protocol.frame.DeviceFrame.Widened;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** G11: a running node takes a wider credential. */
 class WideningTest {
   private static final String BOATS = "boats";
+
+  @TempDir static Path directory;
 
   private final Mesh mesh = new Mesh(1, 20 * MS);
   private final List<Host> hosts = new ArrayList<>(mesh.sites(2, 2, 10 * SECOND));
@@ -138,6 +146,30 @@ class WideningTest {
     mesh.runFor(30 * SECOND);
 
     assertThat(ana.status().groups().getFirst().missing()).containsExactly(witness.name());
+  }
+
+  /** A restored authority gives such a pair, if it is handed a stale copy of the credential. */
+  @Test
+  void aDeviceIsPresentUnderALowerGenerationWithOtherGrants() throws IOException {
+    DeviceKey key = DeviceKey.create(mesh.entropy);
+    Identity wide = enrol(key, "low", GROUP, BOATS);
+    Host first = mesh.start(enrol(key, "high", GROUP), "far").join(GROUP);
+    mesh.runFor(10 * SECOND);
+    first.freeze(true);
+
+    hosts.add(mesh.start(wide, "far").join(GROUP));
+    mesh.runFor(20 * SECOND);
+
+    mesh.awaitView(0, hosts);
+    assertThat(ana.status().groups().getFirst().missing()).isEmpty();
+  }
+
+  private Identity enrol(DeviceKey key, String folder, String... grants) throws IOException {
+    Path home = Files.createTempDirectory(directory, folder);
+    CredentialFiles.saveDeviceKey(home, key);
+    CredentialFiles.saveCredential(
+        home, mesh.ca.sign(key.request("dee"), List.of(grants)), mesh.ca.authority());
+    return CredentialFiles.loadIdentity(home);
   }
 
   private void runBoAs(Identity identity) {
