@@ -18,7 +18,7 @@
 The guess that the probes' bytes were the cause was mostly wrong: the delay alone does most of it. So that version grew four exceptions, and each was a leak: [B140](bugs/B140-forgotten-revocation.md), [B701](bugs/B701-thin-uplink-does-not-ask.md), [B702](bugs/B702-unvetted-attachment.md) and [B525](bugs/B525-short-absence-skips-the-asking.md).
 Holding some of a link's frames also let others overtake them ([B523](bugs/B523-list-stuck-after-a-heal.md), [B547](bugs/B547-report-behind-a-greeting.md)).
 
-**Now, at the roll call.** A place in the tree gives no key. That crosses an edge only by a call and its answer, so `membership.Quarantine` holds just those two frames. The tree forms at its own speed, and all its new edges are vetted side by side.
+**Now, at the roll call.** A place in the tree gives no key. That crosses an edge only by a call and its answer, so `overlay.Quarantine` holds just those two frames. The tree forms at its own speed, and all its new edges are vetted side by side.
 A held call stops the whole group ([B171](bugs/B171-a-waiting-node-holds-its-group.md)), so an unvetted edge gives no cause for one. Only speed rests on that.
 
 **What else was tried.** Letting the call go 1.25 s after a member's first new edge gave heals of 5.7 and 7.4 s in `merge-storm`, against 6.3 s, and was dropped.

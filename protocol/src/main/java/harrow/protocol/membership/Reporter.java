@@ -8,6 +8,7 @@ import harrow.protocol.frame.TreeFrame.Place;
 import harrow.protocol.frame.TreeFrame.Report;
 import harrow.protocol.ordering.View;
 import harrow.protocol.overlay.Muster;
+import harrow.protocol.overlay.Quarantine;
 import harrow.protocol.overlay.Tree;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.station.Agenda;

@@ -20,6 +20,7 @@ import harrow.protocol.ordering.View;
 import harrow.protocol.overlay.Candidacy;
 import harrow.protocol.overlay.Offers;
 import harrow.protocol.overlay.Overlay;
+import harrow.protocol.overlay.Quarantine;
 import harrow.protocol.overlay.Tree;
 import harrow.protocol.register.RegisterExchange;
 import harrow.protocol.register.Registrar;

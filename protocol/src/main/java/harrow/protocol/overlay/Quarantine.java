@@ -1,4 +1,4 @@
-package harrow.protocol.membership;
+package harrow.protocol.overlay;
 
 import harrow.crypto.Credential;
 import harrow.protocol.frame.Frame;
@@ -8,7 +8,6 @@ import harrow.protocol.frame.RollCallFrame.Call;
 import harrow.protocol.frame.RollCallFrame.Decline;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Vetting;
-import harrow.protocol.overlay.Tree;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Promised;
@@ -24,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * key crosses an edge only by a call and its answer, so only those wait. The tree is built
  * meanwhile, and all its new edges are vetted side by side.
  */
-final class Quarantine {
+public final class Quarantine {
   /** Answers come to the node and not to the group, which therefore looks this often. */
   private static final long LOOK_US = Promised.FADE_US / 20;
 
@@ -48,21 +47,21 @@ final class Quarantine {
   private Roster former = Roster.EMPTY;
   private long decidedUs;
 
-  Quarantine(Agenda agenda, Tree tree, Vetting vetting, Predicate<String> isLost) {
+  public Quarantine(Agenda agenda, Tree tree, Vetting vetting, Predicate<String> isLost) {
     this.agenda = agenda;
     this.tree = tree;
     this.vetting = vetting;
     this.isLost = isLost;
   }
 
-  void onDecided(Roster next) {
+  public void onDecided(Roster next) {
     former = vetting.hasSlept() ? Roster.EMPTY : roster;
     roster = next;
     decidedUs = agenda.nowUs();
   }
 
   /** Whether a key may be made with that neighbour now. If not, the node begins to vet it. */
-  boolean admits(Link device) {
+  public boolean admits(Link device) {
     if ((lists(roster, device) || hasStayed(device)) && !vetting.hasSlept()) {
       return true;
     }
@@ -92,7 +91,7 @@ final class Quarantine {
   }
 
   /** Keeps back a frame that would make a key with an unvetted device, and says if it did. */
-  boolean holdsBack(Link from, Frame.ForGroup frame) {
+  public boolean holdsBack(Link from, Frame.ForGroup frame) {
     if (!(frame instanceof RollCallFrame step
         && (step instanceof Call || step instanceof Answer))) {
       return false;
@@ -106,14 +105,14 @@ final class Quarantine {
     return false;
   }
 
-  void onReset(Link link) {
+  public void onReset(Link link) {
     if (waits.get(link) instanceof Wait wait) {
       wait.held = null;
     }
   }
 
   /** Hands on the frames of those that have been vetted, as if they had only been slow to come. */
-  void poll(BiConsumer<Link, Frame.ForGroup> deliver) {
+  public void poll(BiConsumer<Link, Frame.ForGroup> deliver) {
     for (Link device : List.copyOf(waits.keySet())) {
       boolean stays = isNeighbour(device) && !device.isRevoked();
       if ((!stays || admits(device))
