@@ -34,10 +34,10 @@ Nobody can be told of a device that talks apart and never returns. It is named a
 
 ## What no fix was found for
 
-**A view of two.** A node takes its one companion's word that nobody else belongs. It could hold out while any preloaded credential grants the group, but most granted devices never join, so an honest pair would never be told "reached all".
-The two cases send the same frames.
+**A view of two.** See [B783](bugs/B783-one-members-word.md).
 
 **`unknown` without `proved`.** A sender that leaves sees the same whether a companion installed the next view or was cut off first ([B19](bugs/B19-unknown-yet-delivered.md)). It could learn which only by waiting without a bound, and a leave must end in 5 s.
+The first promise holds all the same, since that companion did not in fact move with the sender, and `unknown_stays_behind` checks it of every `unknown`. The manual had said that nothing is known, which gave up more than it had to.
 
 **A node of 0.1 that is off throughout an upgrade.** It has never registered and sends nothing, and 0.1 kept no record of who was in a group.
 

@@ -4,9 +4,11 @@
 
 **Cause.** G13's doubt is a count of those who belong. A leave put that count out of reach.
 
-**Fix.** At first the count fell with each leave that the node learned of, and rose with each return. The tester's script then still failed in some runs.
-That was not caught in the act. By reading, the count also rose for a member that was new to this node but had been counted already, and so stayed out of reach. The count is now gone (B694).
+**Fix.** The count fell with each leave that the node learned of. It has since given way to a census (B694).
 
-**Test.** `OutlastingTest.aDoubtEndsOnceAllAreNamedThoughItsTellerHasResigned`, and `aDoubtEndsWhenAMemberThatItCountedComesWithTheRest` for the second way.
+The tester's script still failed once afterwards, with none of the 18 names at ben. The first guess was a count that had risen wrongly, but a test of that passed on the old code.
+It was [B523](B523-list-stuck-after-a-heal.md), which had not been mended yet. A simulation of the script shows the same symptom just before that fix, and in none of 40 seeds after it.
+
+**Test.** `OutlastingTest.aDoubtEndsOnceAllAreNamedThoughItsTellerHasResigned`, and `aDoubtEndsAtAMemberThatItsHolderHadNeverReached`.
 
 **Found by** a tester of the fixes, a model.

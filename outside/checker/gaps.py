@@ -6,6 +6,9 @@ from collections.abc import Iterator
 from .history import Client, History, Stay, Violation, name_of
 from .holding import TRANSIT_S
 
+# A fault may cost a leaver's signature for as long as a split takes.
+CALM_S = 5
+
 
 def gaps_told(stay: Stay) -> set[str]:
     return {each.reason for each in stay.gaps if each.view == stay.view.view}
@@ -82,3 +85,53 @@ def rejoining_is_told(history: History, seen: Counter[str]) -> Iterator[Violatio
                 away = (join.after_view, join.after_seq) != (view.view, view.next_seq - 1)
                 if away != ("rejoin" in gaps_told(stay)):
                     yield Violation("a return has no gap" if away else "a gap for nothing", [join.line, view.line])
+
+
+def bare_returns_are_told(history: History, seen: Counter[str]) -> Iterator[Violation]:
+    """A join without a position gets a gap if one like it has lost its connection, and none unless that may be so."""
+    for stay in history.stays:
+        view, client = stay.view, stay.client
+        asked = [each for each in client.said if each.op == "join" and each.group == view.group and each.line < view.line]
+        if stay.before or was_cut_short(stay) or len(asked) != 1 or asked[0].after_view:
+            continue
+        seen["joins without a position"] += 1
+        alike = [each for each in history.clients.values() if (each.node, each.life) == (client.node, client.life)]
+        ends = [(each, each.closed.t) for each in alike if each.closed and joined_bare(each, view.group)]
+        if "rejoin" in gaps_told(stay):
+            if client.life == 1 and not any(t < view.t + TRANSIT_S and not had_left(each, view.group) for each, t in ends):
+                yield Violation("a gap for nothing", [asked[0].line, view.line])
+        elif any(t + TRANSIT_S < asked[0].t and never_left(each, view.group) for each, t in ends):
+            yield Violation("a return has no gap", [asked[0].line, view.line])
+
+
+def joined_bare(client: Client, group: str) -> bool:
+    return any(each.op == "join" and each.group == group and not each.after_view for each in client.said)
+
+
+def had_left(client: Client, group: str) -> bool:
+    return any(each.event == "left" and each.group == group and each.reason == "requested" for each in client.heard)
+
+
+def never_left(client: Client, group: str) -> bool:
+    return group in client.current and not any(each.op == "leave" and each.group == group for each in client.said)
+
+
+def calm_causes_no_gap(history: History, seen: Counter[str]) -> Iterator[Violation]:
+    """No gap names a companion, nor a member whose leave was confirmed, if the receiver has all of their last view."""
+    faults = [each.t for each in history.of_kind("cuts", "kill", "pause", "resume")]
+    for stay in history.stays:
+        if not stay.before:
+            continue
+        old, new = stay.before.view, stay.view
+        gaps = [each for each in stay.gaps if each.view == new.view]
+        for gap in gaps:
+            if gap.reason == "merge" and set(gap.devices or ()) & {name_of(each) for each in new.moved_with}:
+                yield Violation("a gap names a companion", [new.line, gap.line])
+        others = history.by_view[old.view]
+        if any(each.last_seq > stay.before.last_seq for each in others) or any(abs(t - new.t) < CALM_S for t in faults):
+            continue
+        for leaver in others:
+            if leaver.left and leaver.left.confirmed and leaver.left.t < new.t + TRANSIT_S and leaver.view.me not in new.members:
+                seen["calm leaves"] += 1
+                if any(each.reason == "split" and leaver.client.node in (each.devices or ()) for each in gaps):
+                    yield Violation("a gap names a member that left calmly", [leaver.left.line, new.line])

@@ -25,7 +25,7 @@ class Entry:
     node = protocol = audit = unlisted = priority = site = sites = held_because = ABSENT
     proved = after_view = false_receipts = id = payload = ref = result = me = members = disk = clients = ABSENT
     key = stamp = author = clear = cleared = claim = name = fire = rolls = revoked = noted_by = began = code = ABSENT
-    kept_id = stored = ABSENT
+    kept_id = stored = devices = ABSENT
 
     def __init__(self, number, line):
         body = line.pop("body", {})

@@ -37,6 +37,7 @@ RULES = (
     *(deadlines.deadlines, deadlines.steady, deadlines.leaves_end, deadlines.stall_is_brief),
     *(conduct.socket_manners, conduct.ends_have_causes, conduct.away_is_not_slow, conduct.leaves_no_trace),
     *(gaps.gaps_are_told, gaps.arrival_is_told, gaps.rejoining_is_told),
+    *(gaps.bare_returns_are_told, gaps.calm_causes_no_gap),
     *(belonging.missing_is_remembered, belonging.missing_has_causes),
     *(proofs.senders_are_proved, proofs.quiet_is_proved, proofs.unknown_is_proved),
     *(proofs.nobody_is_accused, proofs.pub_is_true),
@@ -49,6 +50,7 @@ RULES = (
 TIMED = (
     *(naming.names_have_causes, outcomes.no_false_witness, holding.hold_ms, places.sites_are_found),
     *(overload.overload_is_refused, overload.priority_goes_first, conduct.away_is_not_slow),
+    *(gaps.bare_returns_are_told, gaps.calm_causes_no_gap),
     *(gaps.arrival_is_told, proofs.quiet_is_proved, values.caught_up_is_true),
     *(deadlines.deadlines, deadlines.steady, deadlines.leaves_end, deadlines.stall_is_brief),
 )

@@ -72,6 +72,19 @@ def rival(asked=120, answered=120.1, confirmed=True, node="b", group="g"):
     return doctor
 
 
+def forerunner(lines):
+    """Node c starts sooner, and another client joins there and loses its connection."""
+    next(line for line in lines if line["kind"] == "start" and line["t"] > 80)["t"] = 69
+    s = sound.Script()
+    s.t = 70
+    s.add("open", client="early", node="c")
+    s.say("early", "join")
+    s.lines.append(copy.deepcopy(find(lines, "v6 C")) | {"t": 71, "tag": None, "client": "early"})
+    s.t = 72
+    s.add("close", client="early", by="client")
+    lines += s.lines
+
+
 def named(device, at, by="a", revoked=()):
     body = {"event": "status", "revoked": list(revoked), "unlisted": {"g": [device]}}
     return lambda lines: lines.append({"t": at, "kind": "in", "tag": None, "client": by, "body": body})
@@ -222,6 +235,10 @@ DOCTORED = {
         change("join C", after_view="v6", after_seq=0),
         repeat("v6 C", 81, event="gap", reason="rejoin"),
     ),
+    "a bare return without a gap": ("bare_returns_are_told", "no gap", forerunner),
+    "a gap at a first join": ("bare_returns_are_told", "for nothing", repeat("v1 a", 9, event="gap", reason="rejoin")),
+    "a gap for a calm leave": ("calm_causes_no_gap", "calmly", repeat("v7 a", 121, event="gap", reason="split", devices=["b"])),
+    "a gap for a companion": ("calm_causes_no_gap", "companion", repeat("v6 a", 81, event="gap", reason="merge", devices=["b"])),
     "a device that was forgotten": ("missing_is_remembered", "a forgot that c", drop("resign")),
     "an empty disk that did not relearn": ("missing_is_remembered", "c forgot that b", misreport("roll c2", missing=[])),
     "an invented device": ("missing_has_causes", "without cause", misreport("roll a1", missing=["d"])),

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Status;
+import harrow.testing.OpenBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -42,6 +43,19 @@ class StatusTest {
     hq.kill();
     world.run(2 * Field.MINUTE);
     assertThat(node.status().peers()).extracting(peer -> peer.name()).contains("");
+  }
+
+  @Test
+  @OpenBug(id = "B785", failsWith = "the node that is switched off")
+  void butASecondNodeOfThatNameIs() {
+    Machine hq = field.add("hq", "west").start();
+    Machine spare = field.add("spare", "west").start();
+    spare.kill();
+    Machine node = field.add("ana", "east").start();
+    node.engine().seek(field.nowUs(), spare.address(), hq.address());
+    field.run(Field.MINUTE);
+
+    assertThat(node.status().peers()).as("the node that is switched off").hasSize(2);
   }
 
   @Test

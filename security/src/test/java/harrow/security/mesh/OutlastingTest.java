@@ -174,20 +174,22 @@ class OutlastingTest {
   }
 
   @Test
-  void aDoubtEndsWhenAMemberThatItCountedComesWithTheRest() {
-    loseUnregistered(20);
+  void aDoubtEndsAtAMemberThatItsHolderHadNeverReached() {
+    List<String> lost = loseUnregistered(20);
     Host cho = arrive("cho", "further");
     mesh.runFor(10 * SECOND);
-    hosts.removeLast().leave(GROUP);
-    settle();
-    cutOffAtItsFirstView();
-    hosts.removeFirst().leave(GROUP);
-    mesh.runFor(6 * SECOND);
+    Host ben = mesh.start(mesh.enrol("ben", GROUP), "far", List.of(first.address(), cho.address()));
+    mesh.sever(ben, cho);
+    hosts.add(ben.join(GROUP));
+    mesh.awaitView(30 * SECOND, hosts);
+    mesh.split(List.of(ben));
+    mesh.runFor(5 * SECOND);
+    hosts.removeFirst().resign(GROUP);
+    mesh.runFor(2 * SECOND);
     mesh.heal();
-    hosts.add(cho.join(GROUP));
-    settle();
     mesh.runFor(30 * SECOND);
 
+    assertThat(absenceAt(ben).missing()).hasSameElementsAs(lost);
     assertThat(hosts).allMatch(host -> absenceAt(host).complete());
   }
 
