@@ -2,20 +2,18 @@ package harrow.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import harrow.client.Memberships.Membership;
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,19 +28,9 @@ final class Session {
   private static final String STOPPING = "the node is stopping";
   private static final String NO_STATUS = "the node has no room for the status";
   private static final String NOT_JOINED = "this client has not joined ";
-  private static final int VIEWS_REMEMBERED = 8;
 
-  private static final class Membership {
-    final CompletableFuture<Event.View> joined = new CompletableFuture<>();
-    final CompletableFuture<Event.Left> left = new CompletableFuture<>();
-    // An outcome may name a view that has just been replaced.
-    final SequencedMap<String, List<Member>> views = new LinkedHashMap<>();
-
-    /** Whether a visit has become a join, if that was asked. */
-    CompletableFuture<?> belongs = CompletableFuture.completedFuture(null);
-
-    boolean leaving;
-  }
+  /** Far beyond any name. A node cannot say which group it refuses if the line is too long. */
+  private static final int MAX_GROUP_CHARS = 1024;
 
   /** A send keeps its membership's views, since its outcome may come after {@code left}. */
   private record Open(
@@ -55,7 +43,7 @@ final class Session {
   private final Absences absences;
   private final Set<String> wanted;
   private final Positions positions;
-  private final Map<String, Membership> memberships = new LinkedHashMap<>();
+  private final Memberships memberships;
   private final Map<String, Open> sends = new LinkedHashMap<>();
   private final Queue<CompletableFuture<Status>> statuses = new ArrayDeque<>();
   private final Map<String, CompletableFuture<List<String>>> awaitedLists =
@@ -67,7 +55,6 @@ final class Session {
   private long lastRef;
   private boolean ended;
 
-  /** Keeps {@code wanted}, which outlives it, as the groups to be in when the node is back. */
   Session(
       Connection connection,
       Consumer<Event> listener,
@@ -83,6 +70,7 @@ final class Session {
     this.connection = connection;
     this.listener = listener;
     this.absences = absences;
+    memberships = new Memberships(this, wanted, store);
   }
 
   String node() {
@@ -91,7 +79,10 @@ final class Session {
 
   /** A visit changes nothing for a client that has joined, but a join ends a mere visit. */
   synchronized CompletableFuture<Event.View> join(String group, boolean passing) {
-    Membership membership = memberships.get(group);
+    if (group.length() > MAX_GROUP_CHARS) {
+      return failure("that is too long for the name of a group");
+    }
+    Membership membership = memberships.find(group);
     if (membership == null) {
       positions.setPassing(group, passing);
     }
@@ -133,10 +124,9 @@ final class Session {
     if (ended) {
       return failure(GONE);
     }
-    Membership membership = memberships.get(group);
+    Membership membership = memberships.find(group);
     if (membership == null) {
-      membership = new Membership();
-      memberships.put(group, membership);
+      membership = memberships.begin(group);
       connection.write(keeping.joining(group, positions.join(group)));
       watch(group);
     }
@@ -145,7 +135,7 @@ final class Session {
 
   synchronized CompletableFuture<Event.Left> leave(String group) {
     boolean wasWanted = wanted.remove(group);
-    Membership membership = memberships.get(group);
+    Membership membership = memberships.find(group);
     if (membership == null) {
       store.unwatch(group);
       return wasWanted
@@ -171,7 +161,7 @@ final class Session {
     }
     String ref = Long.toString(++lastRef);
     CompletableFuture<Outcome> outcome = new CompletableFuture<>();
-    sends.put(ref, new Open(outcome, memberships.get(send.group()), onSaved));
+    sends.put(ref, new Open(outcome, memberships.find(send.group()), onSaved));
     ObjectNode request = Wire.send(ref, send, connection.originMs());
     connection.write(kept == null ? request : request.setAll(kept));
     return outcome;
@@ -210,7 +200,7 @@ final class Session {
     String ref = Long.toString(++lastRef);
     CompletableFuture<Outcome> outcome = new CompletableFuture<>();
     if (Wire.text(request, "op").equals("put")) {
-      sends.put(ref, new Open(outcome, memberships.get(group), _ -> {}));
+      sends.put(ref, new Open(outcome, memberships.find(group), _ -> {}));
     }
     CompletableFuture<Stored> stored = calls.open(ref, outcome);
     connection.write(request.put("ref", ref));
@@ -218,7 +208,7 @@ final class Session {
   }
 
   synchronized void watch(String group) {
-    if (store.watches(group) && memberships.containsKey(group)) {
+    if (store.watches(group) && memberships.find(group) != null) {
       connection.write(Wire.request("watch").put("group", group));
     }
   }
@@ -237,7 +227,7 @@ final class Session {
    * Under the lock, so that the answer cannot come first, and is taken on the listener's thread.
    */
   synchronized void askStatusIfIn(String group, Consumer<Status> answer) {
-    if (memberships.containsKey(group)) {
+    if (memberships.find(group) != null) {
       var _ = status().thenAccept(answer);
     }
   }
@@ -332,7 +322,7 @@ final class Session {
   }
 
   private void onView(Event.View view) {
-    Membership membership = remember(view);
+    Membership membership = memberships.onView(view);
     listener.accept(view);
     keeping.onView(view);
     if (membership != null) {
@@ -341,10 +331,10 @@ final class Session {
   }
 
   private void onLeft(Event.Left left) {
-    Membership membership = forget(left);
+    Membership membership = memberships.onLeft(left);
     listener.accept(left);
     if (membership != null) {
-      finish(membership, left);
+      membership.finish(left);
     }
   }
 
@@ -352,7 +342,10 @@ final class Session {
     calls.fail(Wire.text(json, "ref"), json.has("reason") ? Wire.text(json, "reason") : UNSAVED);
     Open send = takeSend(json);
     if (send != null) {
-      send.outcome().complete(Wire.outcome(json, membersOf(Wire.text(json, "view"), send)));
+      send.outcome()
+          .complete(
+              Wire.outcome(
+                  json, memberships.membersOf(Wire.text(json, "view"), send.membership())));
     }
   }
 
@@ -377,7 +370,7 @@ final class Session {
       // A leave crossed with the end of its membership. It must not be taken for a later join's.
       return;
     }
-    Membership refused = forgetIfJoining(group);
+    Membership refused = memberships.forgetIfJoining(group);
     if (refused == null) {
       listener.accept(new Event.Problem(reason));
       return;
@@ -387,7 +380,7 @@ final class Session {
       listener.accept(new Event.Problem("could not rejoin " + group + ": " + reason));
       listener.accept(left);
     }
-    finish(refused, left);
+    refused.finish(left);
   }
 
   private void end() {
@@ -396,11 +389,9 @@ final class Session {
     List<CompletableFuture<Status>> asked;
     synchronized (this) {
       ended = true;
-      lost = new HashMap<>(memberships);
+      lost = memberships.endAll();
       open = sends.values().stream().map(Open::outcome).toList();
       asked = List.copyOf(statuses);
-      memberships.forEach(this::keepWanting);
-      memberships.clear();
     }
     listener.accept(new Event.Disconnected());
     calls.failAll(GONE);
@@ -411,60 +402,8 @@ final class Session {
     lost.forEach((group, membership) -> {
       Event.Left left = new Event.Left(group, Event.Left.DISCONNECTED, false);
       listener.accept(left);
-      finish(membership, left);
+      membership.finish(left);
     });
-  }
-
-  private static void finish(Membership membership, Event.Left left) {
-    membership.joined.completeExceptionally(new HarrowException(left.reason()));
-    membership.left.complete(left);
-  }
-
-  private synchronized @Nullable Membership remember(Event.View view) {
-    Membership membership = memberships.get(view.group());
-    if (membership != null) {
-      keepWanting(view.group(), membership);
-      membership.views.put(view.view(), view.members());
-      if (membership.views.size() > VIEWS_REMEMBERED) {
-        membership.views.pollFirstEntry();
-      }
-    }
-    return membership;
-  }
-
-  private void keepWanting(String group, Membership membership) {
-    if (!membership.leaving) {
-      wanted.add(group);
-    }
-  }
-
-  private synchronized List<Member> membersOf(String view, Open send) {
-    if (send.membership() instanceof Membership own
-        && own.views.get(view) instanceof List<Member> members) {
-      return members;
-    }
-    return memberships.values().stream()
-        .flatMap(membership -> Stream.ofNullable(membership.views.get(view)))
-        .findFirst()
-        .orElse(List.of());
-  }
-
-  private synchronized @Nullable Membership forget(Event.Left left) {
-    Membership membership = memberships.remove(left.group());
-    if (!left.nodeWentAway()) {
-      wanted.remove(left.group());
-    } else if (membership != null) {
-      keepWanting(left.group(), membership);
-    }
-    if (membership != null && membership.leaving) {
-      store.unwatch(left.group());
-    }
-    return membership;
-  }
-
-  private synchronized @Nullable Membership forgetIfJoining(String group) {
-    Membership membership = memberships.get(group);
-    return membership == null || membership.joined.isDone() ? null : memberships.remove(group);
   }
 
   private synchronized Optional<Open> findSend(JsonNode json) {

@@ -199,6 +199,11 @@ class ClientTest {
   }
 
   @Test
+  void soDoesOneWhoseGroupIsTooLongForTheNodeToRepeat() {
+    assertThat(client.join("g".repeat(600_000))).isCompletedExceptionally();
+  }
+
+  @Test
   void aFullWindowHoldsTheSenderUntilAnOutcome() throws Exception {
     for (int i = 0; i < Client.WINDOW; i++) {
       client.send(Send.text("g", "x")).cancel(true);

@@ -13,6 +13,9 @@ final class FirstReports {
   /** It allows for a comparison and an attestation (G12) on the longest round trip. */
   private static final long PATIENCE_S = 3;
 
+  /** Overflow ends the wait. Each counts as an open send, of which there can be 65,535. */
+  private static final int MAX_HELD = 16 << 10;
+
   private final List<Runnable> held = new ArrayList<>();
   private boolean isOver;
 
@@ -25,6 +28,9 @@ final class FirstReports {
       CompletableFuture.delayedExecutor(PATIENCE_S, TimeUnit.SECONDS).execute(this::release);
     }
     held.add(report);
+    if (held.size() >= MAX_HELD) {
+      release();
+    }
   }
 
   synchronized void release() {

@@ -69,6 +69,10 @@ public final class Probes {
       // The path may have changed since a large packet last tried it.
       if (linkAt(address) instanceof Link link) {
         link.forgetPacketSize();
+        if (link.isSilent()) {
+          // Only a dial would try where the peer is said to be now, and the next may be far off.
+          link.peer.forEachAddress(link.route::consider);
+        }
       }
       targets.computeIfAbsent(address, Target::new).wasListed =
           links.unprovedAddresses.has(address);

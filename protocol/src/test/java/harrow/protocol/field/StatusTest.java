@@ -174,16 +174,20 @@ class StatusTest {
     three.forEach(Machine::move);
     field.run(6 * SECOND);
     three.forEach(machine -> machine.deaf = false);
+    // Nothing else may bring the two together.
+    field.cut((one, other) -> one.equals(asker) && other.equals(mover));
     probed(asker, hub.address());
     probed(mover, hub.address());
     field.run(15 * SECOND);
-    // As netcheck does. It is the old one, unless the two have met since.
+    // As netcheck does.
     Address known =
         asker.status().peers().stream()
             .filter(peer -> peer.name().equals(mover.name))
             .findAny()
             .orElseThrow()
             .address();
+    assertThat(known).isEqualTo(old);
+    field.cut((_, _) -> false);
     assertThat(probed(asker, known))
         .filteredOn(peer -> peer.name().equals(mover.name))
         .map(Status.Peer::reach)
