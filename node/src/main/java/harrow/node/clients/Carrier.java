@@ -23,6 +23,14 @@ final class Carrier implements Outlet {
   private long dueUs = NEVER;
   private boolean wasPutOut;
 
+  /** Its session, until the membership that it was in is over. */
+  private @Nullable Session visit;
+
+  /** It is empty until its first view. */
+  private String device = "";
+
+  private boolean refusesValues;
+
   Carrier(StoreDesk desk, String group) {
     this.desk = desk;
     this.group = group;
@@ -44,16 +52,28 @@ final class Carrier implements Outlet {
       session = desk.switchboard.connect(this);
       desk.ask(session, new Request.Join(group, Optional.empty(), true));
     }
+    visit = session != null || !isMember ? session : visit;
+    boolean isOnlyHandingOver =
+        visit != null
+            && !desk.switchboard.isWantedBesides(visit, group)
+            && (device.isEmpty() || desk.belonging(group).left().contains(device));
+    if (isOnlyHandingOver != refusesValues) {
+      refusesValues = isOnlyHandingOver;
+      desk.jobs.tell(group, replica -> replica.refuseValues(isOnlyHandingOver));
+    }
     return dueUs;
   }
 
   boolean isIdle() {
-    return session == null && dueUs == NEVER;
+    return visit == null && dueUs == NEVER;
   }
 
   @Override
   public void tell(Notice notice) {
-    if (notice instanceof Notice.Left) {
+    if (notice instanceof Notice.View told) {
+      device = GroupKept.nameOf(told.view().me());
+      desk.wake();
+    } else if (notice instanceof Notice.Left) {
       wasPutOut = true;
       desk.wake();
     }

@@ -72,6 +72,13 @@ final class Seat {
     standing = true;
   }
 
+  /** Whether the node would stay in the group without that client. */
+  boolean isWantedBesides(Session one) {
+    return standing
+        || !audience.allBut(one, _ -> false)
+        || waiting.stream().anyMatch(each -> !each.equals(one));
+  }
+
   boolean holds(Session session) {
     return (phase == Phase.TAKEN && audience.has(session) && !isParting(session))
         || waiting.contains(session);

@@ -295,6 +295,10 @@ public final class Switchboard {
     return sessions.stream().filter(session -> session.hearsKept(group)).toList();
   }
 
+  boolean isWantedBesides(Session session, String group) {
+    return seats.get(group) instanceof Seat seat && seat.isWantedBesides(session);
+  }
+
   boolean holds(Session session, String group) {
     return seats.get(group) instanceof Seat seat && seat.holds(session);
   }

@@ -85,6 +85,9 @@ final class Pull {
   }
 
   void add(Range range) {
+    if (records.refusesValues && RecordKind.VALUE.range().contains(range.from())) {
+      return;
+    }
     long from = range.from();
     for (long turn : new TreeSet<>(turns).subSet(from, range.to())) {
       addPart(from, turn);

@@ -26,6 +26,10 @@ final class Records {
   private final Replicas.Context context;
 
   private final HybridClock postClock;
+
+  /** See {@link Replica#refuseValues}. */
+  boolean refusesValues;
+
   private boolean changed;
   private boolean dropped;
   private boolean warned;

@@ -136,10 +136,22 @@ public final class Replica {
 
   /** Takes a record that came as a message, and whose signature the caller has checked. */
   public void onLive(LiveRecord live) {
+    if (records.refusesValues) {
+      return;
+    }
     dropRevoked();
     Credential author = records.authors.check(live.credential());
     records.merge(
         new Held(live.record(), author, records.nowUs() - records.waitedUs() - live.ageMs() * MS));
+  }
+
+  /**
+   * A device that has left, and is back only to hand its own messages over, takes no values (H5).
+   * Its neighbours exchange around it, as if its disk had failed.
+   */
+  public void refuseValues(boolean on) {
+    records.refusesValues = on;
+    exchange.onLoss();
   }
 
   /** Some live records were not passed to {@link #onLive}. */
@@ -207,7 +219,10 @@ public final class Replica {
         page.values,
         page.end,
         page.bytes < maxBytes,
-        reported == Gathered.RECORDS && !records.shelf.hasDamaged(),
+        reported == Gathered.RECORDS
+            && exchange.gathered() == Gathered.RECORDS
+            && !records.refusesValues
+            && !records.shelf.hasDamaged(),
         trouble() == null && awaitsHungDisk ? "another member's disk is not answering" : trouble());
   }
 
@@ -242,7 +257,8 @@ public final class Replica {
       expiryUs = records.expire();
       sweepUs = expiryUs <= nowUs ? nowUs : nowUs + SWEEP_GAP_US;
     }
-    long nextUs = Math.min(exchange.advance(failure != null, true), kept.advance());
+    long nextUs =
+        Math.min(exchange.advance(failure != null || records.refusesValues, true), kept.advance());
     if (failure != null
         && (exchange.isMember() ? exchange.hasPulledAll() : kept.outsiders.hasPulledAll())) {
       recovered = true;
