@@ -20,6 +20,7 @@ import java.util.concurrent.locks.LockSupport;
 final class Flood {
   /** Each of the seven kinds has over 8,300. */
   static final int PER_SECOND = 58_350;
+
   private static final int FROM_EACH_ADDRESS = 25;
   private static final int ADDRESSES_OPEN = 500;
   private static final int TAG_AT = 13;
