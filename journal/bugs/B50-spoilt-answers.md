@@ -20,3 +20,6 @@ Another showed that the first of those tests passed only by its seed: a thief co
 **Test.** `SpoilerTest`, of which the cases of a new lie each time and of a joiner that is not there are expected to fail. The saboteur of `UnlistedTest` now tells a new lie each time, since its old one is found out.
 
 **Found by** review.
+
+**A member that never acknowledges is now named.** The search for a bottleneck ended at it, since each member names itself. Its parent now names their link if no finding comes and nothing more is acknowledged (O18, `StallerTest`).
+It can still give a false finding first, and is not put out.

@@ -1,11 +1,12 @@
-# B545: a starved root keeps its group behind
+# B545: a starved root kept its group behind
 
 **Found by** the test of [B541](B541-starved-window.md).
 
-**How it shows.** A member runs once in 400 ms, while another restarts every 4 s. Ten seconds after the last of 12,000 sends, about 200 have no outcome, and one group of six still names that member's processor as its bottleneck.
+**How it showed.** One of six real nodes had 2% of a core, while two others restarted in turn. Up to 7,000 of 52,500 messages were missed, in some runs only.
 
-**Likely cause,** from reading. Nothing moves a root for its processor, and its long cycles pass for a queue, so its limit stays low (O8).
+**Cause.** A log of each member's place showed [two](../starved-head.md#the-root-and-the-heads-that-stayed). Nothing moved a root for its processor. And a starved head stood aside only for a *near* child, so in some runs it went on relaying for its neighbour in ten groups.
 
-**Still open.** A root that stood aside would cost a second view just when there is least time for one. That was not tried.
+**Fix.** A root stands aside too, at its next view, and any child that is not starved will do (T13). The member that takes over gives the old root the usual grace to follow: it had called at once, and left it out.
+*Cost:* a second view in each group whose root moves. A starved root stays until a view has some other cause.
 
-**Test.** `StarvedMemberTest.itsGroupsSoonCatchUp`, expected to fail.
+**Test.** `StarvedMemberTest.itsGroupsSoonCatchUp`, which also needed [B844](B844-restarted-root-taken-for-the-rest.md), and `aRootThatIsStarvedForLongHandsItsGroupsOn`.

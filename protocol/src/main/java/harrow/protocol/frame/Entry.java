@@ -43,18 +43,27 @@ public record Entry(int sender, Priority priority, long counter, byte[] sealed) 
     return new Entry(sender, priority, counter, bytes);
   }
 
-  /** Says nothing, and is there only to be acknowledged (O13). No sealed message is empty. */
+  /** Says nothing, and is there only to be acknowledged (O13). */
   public static Entry marker(int sender, long counter) {
     return new Entry(sender, Priority.URGENT, counter, new byte[0]);
   }
 
+  /**
+   * This marker with bytes that nobody could foresee, so that no root can have it acknowledged
+   * ahead of time (O13).
+   */
+  public Entry challenging(long random) {
+    return with(new Writer(Long.BYTES).id(random).toBytes());
+  }
+
+  /** No sealed message is as short. An earlier build skips a challenge, and acknowledges it. */
   public boolean isMarker() {
-    return sealed.length == 0;
+    return sealed.length == 0 || (sealed.length == Long.BYTES && priority == Priority.URGENT);
   }
 
   /** One of the markers that a view's terms put at its beginning (A5). No frame carries those. */
   private boolean isImplied() {
-    return counter == 0 && isMarker();
+    return counter == 0 && sealed.length == 0;
   }
 
   /** What it counts for against windows and bounds. */

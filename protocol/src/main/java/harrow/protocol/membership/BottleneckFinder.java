@@ -46,6 +46,14 @@ final class BottleneckFinder {
   private long timedUs = NEVER;
   private long queueingUs = NEVER;
   private long searchedUs = LONG_AGO;
+
+  /**
+   * The search has gone to that child, which had acknowledged so much, and has brought no finding.
+   */
+  private record Question(long view, Channel child, long acknowledged, long untilUs) {}
+
+  private @Nullable Question question;
+
   private @Nullable Bottleneck found;
   private long foundUs = LONG_AGO;
   private long loggedUs = LONG_AGO;
@@ -63,6 +71,10 @@ final class BottleneckFinder {
   }
 
   void poll(View view) {
+    if (question instanceof Question asked && station.nowUs() >= asked.untilUs) {
+      question = null;
+      nameIfSilent(view, asked);
+    }
     if (!view.isSequencer() || view.followers().covered().cardinality() < view.roster().size()) {
       restartClocks();
       return;
@@ -105,6 +117,24 @@ final class BottleneckFinder {
       blameSelf(view, Cause.UPLINK);
     } else if (slowest != null && lag.below() > 0 && !slowest.isSuspect()) {
       new Behind(group, view.id(), lag.below()).sendTo(slowest);
+      // Those further down give up sooner, so that the silent member's own parent speaks first.
+      long patienceUs = Math.max(LATE_US, SEARCH_GAP_US - tree.place().path().size() * SECOND);
+      question =
+          new Question(
+              view.id(), slowest, view.log().end() - lag.below(), station.nowUs() + patienceUs);
+    }
+  }
+
+  /** A member that stalls the group on purpose will not name itself. */
+  private void nameIfSilent(View view, Question asked) {
+    Lag lag = view.lag();
+    if (view.id() == asked.view
+        && lag.slowest() == asked.child
+        && view.log().end() - lag.below() == asked.acknowledged) {
+      announce(
+          view,
+          new HeldBack(group, view.id(), Cause.LINK, view.me(), view.placeOf(asked.child)),
+          null);
     }
   }
 
@@ -121,6 +151,7 @@ final class BottleneckFinder {
 
   private void announce(View view, HeldBack news, @Nullable Channel from) {
     long nowUs = station.nowUs();
+    question = null;
     if (nowUs - foundUs < RELAY_GAP_US) {
       return;
     }

@@ -250,8 +250,9 @@ final class Coordinator {
     if (isSeeking(unheard, summary)) {
       return false;
     }
-    // A root that lacks the sequencer has looked for it in vain, whoever had the verdict.
-    if (alarms.named().intersects(unheard) || unheard.get(view.sequencer())) {
+    // A root that lacks the sequencer has looked for it in vain, whoever had the verdict. But the
+    // best of the view has let go of it by choice (T4), and must give it the time to follow.
+    if (alarms.named().intersects(unheard) || (unheard.get(view.sequencer()) && view.me() > 0)) {
       return true;
     }
     boolean calm = summary.need() == Need.NONE;

@@ -1,15 +1,27 @@
 package harrow.protocol.membership;
 
+import harrow.protocol.frame.RollCallFrame.Origin;
 import harrow.protocol.frame.TreeFrame.Report;
 import harrow.protocol.ordering.View;
 import harrow.protocol.overlay.Tree;
+import java.util.List;
 
-/** Brings what the tree knows of its edges over to the view that a roll call has made. */
+/** Brings what is known of the edges and the members over to the view that a roll call has made. */
 record Handover(String group, Tree tree) {
   /** V21: answers to an early call are noted only if it is used. */
   void onEarlyCallUsed(RollCall early) {
     for (Tree.Child child : tree.children()) {
       child.answered = early.sizeBelow(child.link) > 0 ? early.attempt() : 0;
+    }
+  }
+
+  /** O13, V14: somebody whom the new view lists may be gone already. */
+  static void holdIfInDoubt(RollCall attempt, View view, Origin own, List<Origin> origins) {
+    view.hold().onCalledAt(attempt.startUs());
+    if (origins.stream()
+        .anyMatch(other -> !other.equals(own) && !other.holding().departed().isEmpty())) {
+      // Without that view's roster we cannot tell whether its leavers are listed.
+      view.holdSends();
     }
   }
 

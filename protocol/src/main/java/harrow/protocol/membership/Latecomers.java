@@ -3,12 +3,15 @@ package harrow.protocol.membership;
 import harrow.protocol.frame.TreeFrame.Latecomer;
 import harrow.protocol.frame.TreeFrame.Report;
 import harrow.protocol.link.Channel;
+import harrow.protocol.link.Link;
 import harrow.protocol.ordering.View;
 import harrow.protocol.overlay.Overlay;
 import harrow.protocol.overlay.Tree;
+import harrow.protocol.station.Agenda;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells the root of members that a roll call has passed by, so that it calls again and does not
@@ -18,6 +21,7 @@ final class Latecomers {
   /** In one roll call. Overflow is dropped: one that has not answered is enough to call again. */
   private static final int MOST = 32;
 
+  private final Agenda agenda;
   private final String group;
   private final Overlay overlay;
   private final Tree tree;
@@ -26,7 +30,13 @@ final class Latecomers {
   private final Set<Latecomer> known = new LinkedHashSet<>();
   private long attempt;
 
-  Latecomers(String group, Overlay overlay, Views views, Rekey rekey) {
+  /** A parent that this member has let go of, and until when it may be expected to follow (T4). */
+  private @Nullable Channel formerParent;
+
+  private long followsByUs;
+
+  Latecomers(Agenda agenda, String group, Overlay overlay, Views views, Rekey rekey) {
+    this.agenda = agenda;
     this.group = group;
     this.overlay = overlay;
     this.views = views;
@@ -45,6 +55,28 @@ final class Latecomers {
     if (tree.child(child) != null) {
       noteIfListed(child);
     }
+  }
+
+  /** T4: that parent cannot carry this member, and is to hang from it instead. */
+  void letGo(Link parent) {
+    formerParent = parent;
+    followsByUs = agenda.nowUs() + overlay.timeToFollowUs(parent);
+    overlay.letGo(parent);
+  }
+
+  /** Whether to put off an answer for it. The root of another view would not know to wait. */
+  boolean awaitsFormerParent() {
+    if (formerParent != null
+        && (formerParent.isSuspect()
+            || tree.child(formerParent) != null
+            || tree.edge(formerParent) != null
+            || agenda.due(followsByUs))) {
+      formerParent = null;
+    }
+    return formerParent != null
+        && rekey.isCalledFromAnotherView()
+        && views.current() instanceof View view
+        && view.lists(formerParent);
   }
 
   void poll() {

@@ -401,11 +401,7 @@ final class Rekey {
     Terms terms = decision.terms();
     Origin origin = views.originIn(terms, me);
     View view = views.create(terms, me, decision.key());
-    if (terms.origins().stream()
-        .anyMatch(other -> !other.equals(origin) && !other.holding().departed().isEmpty())) {
-      // V14: without that view's roster we cannot tell whether its leavers are listed.
-      view.holdSends();
-    }
+    Handover.holdIfInDoubt(current, view, origin, terms.origins());
     handover.onDecided(current, view);
     host.onDecided(view, view.roster().select(origin.movers()), current);
     comingWeight = current.newWeight();
@@ -512,14 +508,13 @@ final class Rekey {
         : null;
   }
 
+  boolean isCalledFromAnotherView() {
+    return rollCall() instanceof RollCall current && current.heard().view() != views.id();
+  }
+
   /** Whether the root of the roll call under way had a way of its own to that member. */
   boolean isCalledElsewhere(Channel peer) {
-    return rollCall() instanceof RollCall current
-        && current.caller() != null
-        && views.current() instanceof View view
-        && current.heard().view() == view.id()
-        && view.lists(peer)
-        && current.heard().places().get(view.placeOf(peer));
+    return rollCall() instanceof RollCall current && current.rootHadAWayTo(peer);
   }
 
   /** Whether a view may have been decided of which this member has yet to hear. */

@@ -445,8 +445,20 @@ final class RollCall {
     fold.erase();
   }
 
+  long startUs() {
+    return startUs;
+  }
+
   long attempt() {
     return call.attempt();
+  }
+
+  boolean rootHadAWayTo(Channel peer) {
+    return caller != null
+        && views.current() instanceof View view
+        && heard().view() == view.id()
+        && view.lists(peer)
+        && heard().places().get(view.placeOf(peer));
   }
 
   Heard heard() {

@@ -117,7 +117,7 @@ final class Seat implements Surroundings {
     past = new PastMembers(station, overlay.scout, register, views, farewells, twins);
     bottlenecks = new BottleneckFinder(station, group, tree);
     cap = new MemberCap(station, group, overlay, views, probation);
-    latecomers = new Latecomers(group, overlay, views, rekey);
+    latecomers = new Latecomers(station.agenda, group, overlay, views, rekey);
     receiver = new TreeReceiver(group, overlay, views, rekey, traffic, twins, losses, latecomers);
   }
 
@@ -130,7 +130,7 @@ final class Seat implements Surroundings {
   public Member me(Contact known) {
     int serial = register.serial();
     UplinkClass uplink = overlay.uplinkClass();
-    Contact contact = candidacy.listedAs(known, uplink);
+    Contact contact = candidacy.listedAs(known, uplink, overlay.handover.isInUse());
     if (me == null
         || !me.contact().equals(contact)
         || me.serial() != serial
@@ -268,6 +268,7 @@ final class Seat implements Surroundings {
     return leaving
         || overlay.selector.isAboutToCross()
         || overlay.offers.awaitsGuests(rekey::isCalledElsewhere)
+        || latecomers.awaitsFormerParent()
         || seeks;
   }
 
@@ -361,7 +362,7 @@ final class Seat implements Surroundings {
       overlay.greeter.greetNeighbours();
     }
     if (!rekey.isUnderWay() && mayTakeOver(view) && tree.parentLink() instanceof Link parent) {
-      overlay.letGo(parent);
+      latecomers.letGo(parent);
     }
     reviewParent();
     if (views.open() instanceof View open && register.hasOutgrown(open.roster().get(open.me()))) {

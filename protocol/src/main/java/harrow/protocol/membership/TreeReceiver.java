@@ -112,7 +112,7 @@ final class TreeReceiver {
     Tree.Edge edge = tree.edge(from);
     if (edge != null && !tree.led(edge, lead)) {
       overlay.offers.distrust(tree.place().root());
-      overlay.letGo(from);
+      latecomers.letGo(from);
     } else if (tree.isParent(from)
         && !lead.open()
         && views.open() instanceof View view

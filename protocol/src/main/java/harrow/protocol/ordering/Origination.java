@@ -72,8 +72,8 @@ final class Origination {
     if (!mayAdd) {
       return;
     }
-    if (view.hold().needsMarker(station.agenda, roundTripUs)) {
-      Entry marker = view.envelopes().marker();
+    if (view.hold().needsMarker(roundTripUs)) {
+      Entry marker = view.envelopes().marker().challenging(station.entropy.nextLong());
       view.hold().onMarkerSent(marker.counter(), station.nowUs());
       add(marker);
     }
@@ -83,7 +83,7 @@ final class Origination {
     if (objections.takeWithheld() && (owesEarlier || view.pending().owesOutcomes())) {
       add(view.envelopes().marker());
     }
-    if (isStranded(owesEarlier, roundTripUs)) {
+    if (isStranded(owesEarlier || view.hold().awaitsMembers(), roundTripUs)) {
       waitingUs = NEVER;
       vainMarkers++;
       add(view.envelopes().marker());
@@ -91,18 +91,18 @@ final class Origination {
   }
 
   /** A6: whether a proof is wanted that only a new entry will bring. */
-  private boolean isStranded(boolean owesEarlier, long roundTripUs) {
+  private boolean isStranded(boolean wantsFirst, long roundTripUs) {
     Stability stability = view.stability();
     if (stability.proved() > proved) {
       proved = stability.proved();
       vainMarkers = 0;
     }
-    boolean wantsProof = owesEarlier || !view.pending().isEmpty() || view.hold().sinceUs() != NEVER;
+    boolean wantsProof = wantsFirst || !view.pending().isEmpty() || view.hold().sinceUs() != NEVER;
     if (!wantsProof || view.pending().hasUnordered() || stability.awaitsKeys()) {
       waitingUs = NEVER;
       return false;
     }
-    if (owesEarlier && !marked && !stability.hasOwnEntries()) {
+    if (wantsFirst && !marked && !stability.hasOwnEntries()) {
       return true;
     }
     long progress = stability.isPastOwnEntries() ? Long.MAX_VALUE : stability.stable();

@@ -40,6 +40,7 @@ public final class Outbox {
     DEPARTURE("a member of the view may have departed"),
     SILENCE("the way to the rest of the group had fallen silent"),
     MEMBERS("the view had fewer members than min_members"),
+    UNPROVED("the view's members had not all shown that they were there"),
     WINDOW("too many earlier messages were still unconfirmed"),
     OVERLOAD("the group was offered more than its network carries"),
     ORDER("an earlier send of this client was still held");
@@ -65,6 +66,7 @@ public final class Outbox {
     final Map<Long, Integer> clients = new HashMap<>();
 
     final Set<Obstacle> obstacles = EnumSet.noneOf(Obstacle.class);
+    final Drain drain = new Drain();
     long firstExpiryUs = NEVER;
     long view;
     int weight;
@@ -77,6 +79,10 @@ public final class Outbox {
 
     /** The most patient of those that are first in their clients' order and wait for the limit. */
     @Nullable Send keptOut;
+
+    boolean isLimited() {
+      return obstacles.contains(Obstacle.OVERLOAD) || obstacles.contains(Obstacle.WINDOW);
+    }
   }
 
   private final Station station;
@@ -106,7 +112,10 @@ public final class Outbox {
         poll(open);
       }
       long untilUs = station.nowUs() + Math.min(send.holdMs(), MAX_HOLD_MS) * MS;
-      line.sinceUs = line.held.isEmpty() ? station.nowUs() : line.sinceUs;
+      if (line.held.isEmpty()) {
+        line.sinceUs = station.nowUs();
+        line.drain.forget();
+      }
       place(line, new Held(send, untilUs), open, true);
     }
   }
@@ -146,19 +155,26 @@ public final class Outbox {
         }
         station.agenda.soon();
       }
+      line.drain.setLimited(station.nowUs(), open != null && line.isLimited());
+      if (open != null && !line.isLimited() && line.obstacles.contains(Obstacle.MEMBERS)) {
+        line.drain.forget();
+      }
     });
     mayHold = size() > 0;
   }
 
   private boolean mayGo(Line line, Priority priority, @Nullable View open) {
     if (open == null
-        || !open.admitsSend()
+        || !open.hold().admitsSend()
         || (open.silence().isOn() && line.obstacles.contains(Obstacle.SILENCE))) {
       return false;
     }
     boolean onlyForMembers =
         line.obstacles.stream()
-            .allMatch(each -> each == Obstacle.MEMBERS || each == Obstacle.ORDER);
+            .allMatch(each ->
+                each == Obstacle.MEMBERS
+                    || each == Obstacle.ORDER
+                    || (each == Obstacle.UNPROVED && !open.hold().vouchesForMembers()));
     return open.id() != line.view
         || (!onlyForMembers
             && open.pending().hasRoom(priority)
@@ -180,12 +196,13 @@ public final class Outbox {
       refuse(send, "hold_ms ran out before it could go out");
     } else if (open != null && obstacle == null) {
       open.send(send);
+      line.drain.onSent(entry.weight());
     } else if (obstacle != null && station.agenda.due(entry.untilUs)) {
       refuse(send, obstacle.words + ", and hold_ms ran out");
     } else if (fresh
-        && obstacle == Obstacle.OVERLOAD
+        && obstacle != null
         && open != null
-        && open.pending().wouldExpire(send, line.weight, line.sinceUs)
+        && wouldExpire(send, obstacle, line, open)
         && !displaceOldest(line, send)) {
       refuse(send, obstacle.words + ", and this could not have gone out within hold_ms");
     } else {
@@ -202,6 +219,13 @@ public final class Outbox {
 
       line.firstExpiryUs = Math.min(line.firstExpiryUs, entry.untilUs);
     }
+  }
+
+  private static boolean wouldExpire(Send send, Obstacle obstacle, Line line, View open) {
+    return (obstacle == Obstacle.OVERLOAD
+            && open.pending().wouldExpire(send, line.weight, line.sinceUs))
+        || ((obstacle == Obstacle.OVERLOAD || obstacle == Obstacle.WINDOW)
+            && line.drain.foretellsExpiry(line.weight, send.holdMs()));
   }
 
   /** H3: whether every member of that view may read it. */
@@ -235,10 +259,14 @@ public final class Outbox {
   }
 
   private @Nullable Obstacle obstacleTo(Send send, Line line, View open) {
-    if (!open.admitsSend()) {
+    if (!open.hold().admitsSend()) {
       return Obstacle.DEPARTURE;
     } else if (open.roster().size() < send.minMembers()) {
       return Obstacle.MEMBERS;
+    } else if (SendHold.needsProvedMembers(send)
+        && !line.overdraws
+        && !open.hold().vouchesForMembers()) {
+      return Obstacle.UNPROVED;
     } else if (!isAdmitted(send, open) && !(line.overdraws && open.pending().mayOverdraw())) {
       return Obstacle.OVERLOAD;
     } else if (!open.pending().hasRoom(send.priority())) {
@@ -254,9 +282,8 @@ public final class Outbox {
   /** Each priority sees its own delay, but none is let in while a higher one is kept out. */
   private boolean isAdmitted(Send send, View open) {
     for (Map.Entry<Priority, Line> higher : lines.entrySet()) {
-      Set<Obstacle> obstacles = higher.getValue().obstacles;
-      if (higher.getKey().compareTo(send.priority()) < 0
-          && (obstacles.contains(Obstacle.OVERLOAD) || obstacles.contains(Obstacle.WINDOW))) {
+
+      if (higher.getKey().compareTo(send.priority()) < 0 && higher.getValue().isLimited()) {
         return false;
       }
     }

@@ -2,6 +2,7 @@ package harrow.protocol.ordering;
 
 import static harrow.protocol.station.Agenda.NEVER;
 
+import harrow.protocol.api.Send;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Promised;
 
@@ -15,13 +16,21 @@ import harrow.protocol.station.Promised;
  * for a tree that is being mended. It goes out only for a send that is waiting: most verdicts are
  * right, and markers from every quiet group would delay the new views on a thin uplink.
  */
-final class SendHold {
+public final class SendHold {
   private static final long UNNUMBERED = Long.MAX_VALUE;
+
+  private final Agenda agenda;
+
+  /** No absence of this node's that ended by then casts doubt on the view. */
+  private long presentUs;
+
+  private boolean membersAreProved;
+  private boolean awaitsMembers;
 
   /** A member was given up after the latest marker went out, which therefore proves too little. */
   private boolean owesMarker;
 
-  private boolean sendIsWaiting;
+  private boolean wantsMarker;
 
   /** The counter of the latest marker, while that is under way, or 0. */
   private long counter;
@@ -30,13 +39,50 @@ final class SendHold {
   private long sentUs;
   private long latestUs;
 
+  SendHold(Agenda agenda) {
+    this.agenda = agenda;
+    presentUs = agenda.nowUs();
+  }
+
+  /** This member was called for the view at that time. Its install may have waited out a pause. */
+  public void onCalledAt(long calledUs) {
+    presentUs = calledUs;
+  }
+
+  /**
+   * The others may have gone on without a node that was not running, and a leaver tells only its
+   * last view. The proof is sought at once, since nothing else may ever end this hold.
+   */
+  private void noteAbsence() {
+    if (agenda.absentUntilUs() > presentUs) {
+      presentUs = agenda.absentUntilUs();
+      owesMarker = wantsMarker = true;
+    }
+  }
+
+  /** A false root can list anybody. A send with a short hold has no time to find that out. */
+  static boolean needsProvedMembers(Send send) {
+    return send.minMembers() > 1 && send.holdMs() >= Promised.SPLIT_US / Agenda.MS;
+  }
+
+  /** Whether all who are listed have shown that they have the view. If not, the proof is sought. */
+  boolean vouchesForMembers() {
+    awaitsMembers = !membersAreProved;
+    return membersAreProved;
+  }
+
+  boolean awaitsMembers() {
+    return awaitsMembers;
+  }
+
   void impose() {
     owesMarker = true;
   }
 
   /** Asked only for a send that is waiting. If the answer is no, the proof is sought. */
   boolean admitsSend() {
-    sendIsWaiting = owesMarker;
+    noteAbsence();
+    wantsMarker = owesMarker;
     return !owesMarker && counter == 0;
   }
 
@@ -46,15 +92,16 @@ final class SendHold {
   }
 
   /** It does not wait for an earlier marker's proof, but a burst of verdicts shares one. */
-  boolean needsMarker(Agenda agenda, long roundTripUs) {
-    return sendIsWaiting && (counter == 0 || agenda.due(latestUs + Promised.FADE_US + roundTripUs));
+  boolean needsMarker(long roundTripUs) {
+    noteAbsence();
+    return wantsMarker && (counter == 0 || agenda.due(latestUs + Promised.FADE_US + roundTripUs));
   }
 
   void onMarkerSent(long markersCounter, long nowUs) {
     sentUs = counter == 0 ? nowUs : sentUs;
     latestUs = nowUs;
     owesMarker = false;
-    sendIsWaiting = false;
+    wantsMarker = false;
     counter = markersCounter;
     position = UNNUMBERED;
   }
@@ -65,10 +112,13 @@ final class SendHold {
     }
   }
 
-  /** Returns whether the marker under way has just been proved. */
+  /** Returns whether a proof has just come for which sends were waiting. */
   boolean onProved(long upTo) {
     boolean proved = counter != 0 && upTo >= position;
     counter = proved ? 0 : counter;
-    return proved;
+    membersAreProved |= upTo > 0;
+    boolean awaited = awaitsMembers;
+    awaitsMembers &= !membersAreProved;
+    return proved || awaited != awaitsMembers;
   }
 }

@@ -100,7 +100,7 @@ public final class View {
   private final Envelopes envelopes;
   private final Dating dating;
   private final Log log = new Log(0);
-  private final Gaps gaps = new Gaps(log);
+  private final Intake intake;
   private final Admission admission;
   private final Objections objections;
 
@@ -110,15 +110,14 @@ public final class View {
   private final Pending pending;
   private final Origination origination;
   private final Delivery delivery;
-  private final SendHold hold = new SendHold();
+  private final SendHold hold;
   private final Silence silence;
 
   private Stage stage = Stage.COMING;
   private Ending ending = Ending.NO;
   private boolean throttled;
-  private boolean dropped;
+
   private boolean owesEarlier;
-  private int fetchedWeight;
 
   /**
    * It relays from the start, but delivers nothing before {@link #resume}.
@@ -136,6 +135,7 @@ public final class View {
     this.sequencer = sequencer;
     this.key = key;
     silence = new Silence(station.agenda);
+    hold = new SendHold(station.agenda);
     id = new Reader(key.commitment()).id();
     label = HexFormat.of().formatHex(key.commitment(), 0, LABEL_BYTES);
     marked.stream().forEach(place -> log.append(Entry.marker(place, 0)));
@@ -162,6 +162,7 @@ public final class View {
             pending,
             hold,
             stability);
+    intake = new Intake(parts);
     flow = new Flow(context, parts, id, followers, isSequencer());
     origination = new Origination(context, parts, marked.get(me), flow::submit);
     delivery = new Delivery(context, parts);
@@ -200,9 +201,7 @@ public final class View {
       flow.onLimit(run.limit());
     }
     if (!isSequencer() && !run.entries().isEmpty()) {
-      trim();
-      dating.onArrival();
-      dropped |= !gaps.add(run.first(), run.entries());
+      intake.take(run.first(), run.entries());
       deliver();
     }
     if (fromParent) {
@@ -213,13 +212,6 @@ public final class View {
     }
   }
 
-  private void trim() {
-    log.trim(stability.subtree().acknowledgedByMe());
-    if (log.start() > 0) {
-      stability.onStable(log.start());
-    }
-  }
-
   /** O9: while memory is short, it takes no more for numbering. Their senders repeat them (O2). */
   public void shed(boolean on) {
     flow.shed(on);
@@ -227,7 +219,7 @@ public final class View {
 
   /** O9: keeps nothing of a frame that its sender takes for delivered. An errand keeps nothing. */
   public void drop(Link from, StreamFrame frame, boolean fromParent) {
-    dropped = true;
+    intake.onDropped();
     if (frame instanceof StreamFrame.Shared shared && fromParent) {
       flow.passOn(from, shared, isHurried());
     }
@@ -238,25 +230,21 @@ public final class View {
    * counters.
    */
   public boolean isSpoilt() {
-    return dropped || pending.wasImpersonated();
+    return hasDropped() || pending.wasImpersonated();
   }
 
   /** V16: throws unless a member of this view has served them. They are then as good as any. */
   public void takeTail(long first, List<Entry> tagged) {
-    long before = log.carried();
-    trim();
-    dating.onArrival();
-    gaps.add(first, Tails.check(witness(), first, tagged));
-    fetchedWeight += (int) (log.carried() - before);
+    intake.takeTail(first, Tails.check(witness(), first, tagged));
   }
 
   /** Of what flushes have added to the log. It stays there if they fail. */
   public int fetchedWeight() {
-    return fetchedWeight;
+    return intake.fetchedWeight();
   }
 
   public boolean hasDropped() {
-    return dropped;
+    return intake.hasDropped();
   }
 
   public void onReset(Link link) {
@@ -298,13 +286,14 @@ public final class View {
                 send.view().isEmpty()
                     && Outbox.isMeantFor(send, this)
                     && send.minMembers() <= roster.size()
-                    && admitsSend(),
+                    && !(hasNewcomers && SendHold.needsProvedMembers(send))
+                    && hold.admitsSend(),
             hasNewcomers)
         .forEach(this::send);
   }
 
-  boolean admitsSend() {
-    return hold.admitsSend();
+  public SendHold hold() {
+    return hold;
   }
 
   /** O2: the way to the sequencer has changed, so what was on it may be lost. */
@@ -507,7 +496,7 @@ public final class View {
   /** Of those that have been numbered, which cannot be shed. */
   public long orderedWeight() {
     return log.weight()
-        + gaps.weight()
+        + intake.weight()
         + envelopes.pieces().weight()
         + stability.subtree().excessWeight(log.end());
   }

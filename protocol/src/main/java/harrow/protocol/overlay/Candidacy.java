@@ -55,14 +55,19 @@ public final class Candidacy {
    * cost a second view, for which no deadline has time. So one that would displace the root stands
    * aside: it gives its site an alias that ranks last, and its neighbours choose the same. A root
    * that would fall takes an alias that ranks as it did.
+   *
+   * @param inUse whether the group has carried a message. If not, a starved root is not worth a
+   *     second view
    */
-  public Contact listedAs(Contact contact, UplinkClass uplink) {
+  public Contact listedAs(Contact contact, UplinkClass uplink, boolean inUse) {
     long rank = rankOf(contact, uplink);
     Contact former = contact.inSite(requireNonNullElse(listedSite, contact.site()));
     boolean renamed = !former.equals(contact);
     Contact listed = contact;
     boolean wasRelieved = relieved;
-    relieved = station.agenda.isChronicallyStarved() && (relieved || hasFitterChild());
+    boolean mayStandAside = !tree.isRoot() || (inUse && station.agenda.staysStarved());
+    relieved =
+        station.agenda.isChronicallyStarved() && (relieved || (mayStandAside && hasFitterChild()));
     if (relieved) {
       listed =
           wasRelieved
@@ -83,12 +88,13 @@ public final class Candidacy {
     return listed;
   }
 
-  /** T13: whether a member of its site hangs from it, who could relay in its place. */
+  /**
+   * T13: whether a member hangs from it who could relay in its place. A far one counts too, since a
+   * starved node cannot tell its own delays from distance.
+   */
   private boolean hasFitterChild() {
-    return !tree.isRoot()
-        && tree.children().stream()
-            .anyMatch(
-                each -> !each.link.isFar() && !Starvation.isShownBy(each.link.peerPressure()));
+    return tree.children().stream()
+        .anyMatch(each -> !Starvation.isShownBy(each.link.peerPressure()));
   }
 
   /** The worst of so many that ranks no worse than that, or else the contact itself. */

@@ -6,6 +6,8 @@ import harrow.protocol.link.Links;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.roster.Shape;
 import harrow.protocol.roster.UplinkClass;
+import harrow.protocol.station.Promised;
+import harrow.protocol.station.Starvation;
 import harrow.protocol.station.Station;
 
 /** A member's place in its group's tree, with the parts that mend that tree and find others. */
@@ -62,6 +64,13 @@ public final class Overlay {
     selector.ruleOut(above);
     tree.removeEdge(above);
     offers.greet(above);
+  }
+
+  /** For a parent that has been let go of to hear of that, end its own search, and attach. */
+  public long timeToFollowUs(Link above) {
+    return Promised.FADE_US / 2
+        + 2 * tree.roundTripUs()
+        + 3 * Starvation.cycleUs(above.peerPressure());
   }
 
   /** That peer is no longer in the group, so it is neither looked for nor a way to the root. */

@@ -192,7 +192,7 @@ public final class ParentSelector {
     boolean fromRootToRoot = tree.isRoot() && offer.place().sure() && offer.rank() == offer.root();
     return (offer.isFirmInvitation() || fromRootToRoot)
         && shape != null
-        && shape.placeOf(offer.link().name()) >= 0
+        && shape.lists(offer.link().name(), offer.link().run())
         && offers.isTwoWay(offer);
   }
 

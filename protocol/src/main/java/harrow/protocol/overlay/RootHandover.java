@@ -102,6 +102,11 @@ public final class RootHandover {
     accepted |= nominated && (cause == Cause.JOIN || cause == Cause.MERGE || cause == Cause.AGE);
   }
 
+  /** Whether the group has carried a message. */
+  public boolean isInUse() {
+    return inUse;
+  }
+
   /** Whether this member ranks as a nominee from its next view on. */
   public boolean isNominated() {
     return accepted;

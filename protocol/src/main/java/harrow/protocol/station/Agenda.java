@@ -57,6 +57,7 @@ public final class Agenda {
   private boolean stirred = true;
   private long resumedUs = LONG_AGO;
   private long pausedUs;
+  private long absentUntilUs = LONG_AGO;
   private long cameUs = NEVER;
   private long cycleBeganUs = NEVER;
 
@@ -80,6 +81,11 @@ public final class Agenda {
   /** How long that pause was. */
   public long pausedUs() {
     return pausedUs;
+  }
+
+  /** When the last pause ended that was long enough for its peers to give the node up (L7). */
+  public long absentUntilUs() {
+    return absentUntilUs;
   }
 
   /** From 0 to {@link Pressure#MAX_LEVEL} (L14), or more while it is starved (L20). */
@@ -204,6 +210,11 @@ public final class Agenda {
     return starvation.isChronic();
   }
 
+  /** The same, and it still is. */
+  public boolean staysStarved() {
+    return starvation.isLasting();
+  }
+
   /** The node had been at work for so long at that time. */
   public void heldUp(long timeUs, long byUs) {
     cycleBeganUs = NEVER;
@@ -222,6 +233,11 @@ public final class Agenda {
     if (byUs > PAUSE_US) {
       resumedUs = Math.max(nowUs, timeUs);
       pausedUs = byUs;
+    }
+    // L20: a node that has told its peers of unbounded cycles is given longer.
+    if (byUs > Promised.FADE_US
+        && (byUs > Promised.DEEPEST_QUEUE_US || !Starvation.isWorstAt(pressure()))) {
+      absentUntilUs = resumedUs;
     }
   }
 

@@ -88,10 +88,15 @@ public final class Starvation {
       level++;
     }
     severeShare += weight * ((level >= LEVELS - 1 ? 1 : 0) - severeShare);
-    chronicUs = severeShare > 0.5 ? measuredUs : chronicUs;
+    chronicUs = isLasting() ? measuredUs : chronicUs;
   }
 
-  /** Whether it has lately been at one of the two highest levels for seconds on end. */
+  /** Whether it has been at one of the two highest levels for most of the last seconds. */
+  boolean isLasting() {
+    return severeShare > 0.5;
+  }
+
+  /** Whether that has lately been so. */
   boolean isChronic() {
     return measuredUs - chronicUs < CHRONIC_US;
   }

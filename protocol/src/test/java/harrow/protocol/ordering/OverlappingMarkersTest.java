@@ -11,7 +11,7 @@ class OverlappingMarkersTest {
   private static final long ROUND_TRIP_US = 600 * MS;
 
   private final Agenda agenda = new Agenda(0);
-  private final SendHold hold = new SendHold();
+  private final SendHold hold = new SendHold(agenda);
 
   @Test
   void theSecondGoesBeforeTheFirstIsProvedAndAloneEndsTheHold() {
@@ -21,10 +21,10 @@ class OverlappingMarkersTest {
     hold.onMarkerOrdered(1, 7);
     hold.impose();
     hold.admitsSend();
-    assertThat(hold.needsMarker(agenda, ROUND_TRIP_US)).isFalse();
+    assertThat(hold.needsMarker(ROUND_TRIP_US)).isFalse();
 
     agenda.moveTo(1100 * MS);
-    assertThat(hold.needsMarker(agenda, ROUND_TRIP_US)).isTrue();
+    assertThat(hold.needsMarker(ROUND_TRIP_US)).isTrue();
     hold.onMarkerSent(2, agenda.nowUs());
 
     hold.onProved(7);

@@ -15,7 +15,6 @@ import harrow.protocol.api.Send;
 import harrow.protocol.network.Network;
 import harrow.protocol.roster.Rank;
 import harrow.testing.Draw;
-import harrow.testing.OpenBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -66,7 +65,6 @@ class StarvedMemberTest {
   }
 
   @Test
-  @OpenBug(id = "B545", failsWith = "confirmed sends")
   void itsGroupsSoonCatchUp() {
     starveAndDrain();
 
@@ -91,6 +89,20 @@ class StarvedMemberTest {
 
     assertThat(relayed).allMatch(group -> subtree.applyAsInt(group) == 1);
     assertThat(GROUPS).allMatch(group -> head.view(group).members().size() == senders.size() + 1);
+  }
+
+  @Test
+  void aRootThatIsStarvedForLongHandsItsGroupsOn() {
+    form();
+    SlowMachine root = senders.getLast();
+    assertThat(GROUPS).anyMatch(group -> root.internals().view(group).isSequencer());
+
+    root.awayUs = 400 * MS;
+    offer(40);
+    network.run(10 * SECOND);
+
+    assertThat(GROUPS).noneMatch(group -> root.internals().view(group).isSequencer());
+    assertThat(evictions).isZero();
   }
 
   private void starveAndDrain() {

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Result;
+import harrow.protocol.frame.Entry;
 import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.LeaveFrame.Gone;
 import harrow.protocol.frame.RollCallFrame.Answer;
@@ -163,6 +164,31 @@ class DepartedKeyTest {
 
     assertThat(inHead.view(GROUP).log().start()).as("the first marker is stable").isPositive();
     assertThat(head.count(Counter.MESSAGES_SENT)).isZero();
+  }
+
+  /** The root numbers a member's next marker while all are there, and hides that from it. */
+  @Test
+  void aMarkerThatWasAcknowledgedAheadOfTimeLiftsNoHold() {
+    Host victim = members.get(1);
+    Implant inVictim = new Implant(victim);
+    List<Frame> hidden = new ArrayList<>();
+    inVictim.record(hidden, frame -> !(frame instanceof StreamFrame.Ordered));
+    long view = inVictim.view(GROUP).id();
+    new Implant(root).hear(victim, new StreamFrame.Submit(view, List.of(Entry.marker(1, 1))));
+    mesh.runFor(SECOND);
+
+    sibling.freeze(true);
+    inVictim.hear(root, new Alarm(GROUP, view, none()));
+    victim.send(GROUP, "after the alarm");
+    mesh.runFor(20 * MS);
+    inVictim.record(new ArrayList<>(), _ -> true);
+    hidden.stream()
+        .filter(StreamFrame.Ordered.class::isInstance)
+        .forEach(run -> inVictim.hear(root, run));
+    mesh.runFor(400 * MS);
+
+    assertThat(inVictim.view(GROUP).delivered()).isPositive();
+    assertThat(victim.count(Counter.MESSAGES_SENT)).isZero();
   }
 
   @Test

@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Event;
+import harrow.protocol.api.Payload;
 import harrow.protocol.api.Result;
+import harrow.protocol.api.Send;
 import harrow.protocol.frame.ReceiptFrame;
 import harrow.protocol.frame.RollCallFrame.Cause;
 import harrow.protocol.frame.Signers;
@@ -70,11 +72,26 @@ class OpenHolesTest {
   }
 
   @Test
-  void aFalseRootThatListsEverybodyCannotMakeStableFalse() {
+  void aFalseRootThatListsEverybodyReleasesNoSendThatWaitsForThem() {
     Usurper usurper = new Usurper();
+    Mesh mesh = usurper.siege.mesh;
+    int listed = listEverybody(usurper).size();
+    Send send = new Send(1, 1, new Payload(new byte[1], false), 30_000, listed);
+
+    usurper.victim.engine().send(mesh.nowUs(), GROUP, send);
+    mesh.runFor(31 * SECOND);
+
+    assertThat(usurper.victim.all(Event.View.class))
+        .anyMatch(view -> view.members().size() == listed);
+    assertThat(usurper.victim.results()).singleElement().isInstanceOf(Result.Refused.class);
+  }
+
+  /**
+   * The victim is cut off from the other members, and given a view that lists them all the same.
+   */
+  private static Roster listEverybody(Usurper usurper) {
     Siege siege = usurper.siege;
-    Host victim = usurper.victim;
-    siege.members.subList(0, 3).forEach(other -> siege.mesh.sever(other, victim));
+    siege.members.subList(0, 3).forEach(other -> siege.mesh.sever(other, usurper.victim));
     usurper.seize(Cause.MERGE);
     siege.mesh.await(SECOND, "an answer", () -> !usurper.answers().isEmpty());
     Member[] old = siege.view.roster().members().toArray(Member[]::new);
@@ -82,6 +99,15 @@ class OpenHolesTest {
     usurper.say(
         usurper.install(
             roster, roster.indexOf(usurper.ownEntry), usurper.origin(roster, 0, 0, old)));
+    return roster;
+  }
+
+  @Test
+  void aFalseRootThatListsEverybodyCannotMakeStableFalse() {
+    Usurper usurper = new Usurper();
+    Siege siege = usurper.siege;
+    Host victim = usurper.victim;
+    Roster roster = listEverybody(usurper);
     siege.hand.tamper((_, frame) -> {
       if (frame instanceof Submit submit) {
         siege.hand.say(victim, new Ordered(submit.view(), 1, 1, submit.entries()));

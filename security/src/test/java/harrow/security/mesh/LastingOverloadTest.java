@@ -1,0 +1,57 @@
+package harrow.security.mesh;
+
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.SECOND;
+import static harrow.security.mesh.Mesh.GROUP;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.protocol.api.Payload;
+import harrow.protocol.api.Result;
+import harrow.protocol.api.Send;
+import org.junit.jupiter.api.Test;
+
+/** B840: sends with the default hold are offered faster than their uplink carries them (O8). */
+class LastingOverloadTest {
+  private static final int RATE = 16_000;
+
+  private final Mesh mesh = new Mesh(1, 25 * MS).withUplinks(RATE);
+  private final Host sender = mesh.sites(2, 1, 10 * SECOND).getLast();
+  private int offered;
+
+  LastingOverloadTest() {
+    sender.uplinkRate = RATE;
+    sender.uplinkQueueUs = 250 * MS;
+  }
+
+  @Test
+  void theExcessIsRefusedBeforeItsHoldRunsOut() {
+    offerFor(60);
+
+    assertThat(sender.results().stream().filter(Result.Stable.class::isInstance).count())
+        .isGreaterThan(offered / 4);
+    assertThat(sender.results().stream().filter(LastingOverloadTest::waitedInVain).count())
+        .as("sends that waited all their hold in vain")
+        .isZero();
+    mesh.await(35 * SECOND, "all outcomes", () -> sender.results().size() == offered);
+  }
+
+  @Test
+  void aBurstThatCanGoOutWithinItsHoldLosesNothing() {
+    offerFor(6);
+    mesh.runFor(35 * SECOND);
+
+    assertThat(sender.results()).hasSize(offered).allMatch(Result.Stable.class::isInstance);
+  }
+
+  private static boolean waitedInVain(Result result) {
+    return result instanceof Result.Refused refused && refused.reason().contains("ran out");
+  }
+
+  private void offerFor(int seconds) {
+    for (int step = 0; step < 100 * seconds; step++) {
+      Send send = new Send(++offered, 1, new Payload(new byte[300], false), 30_000, 0);
+      sender.engine().send(mesh.nowUs(), GROUP, send);
+      mesh.runFor(10 * MS);
+    }
+  }
+}
