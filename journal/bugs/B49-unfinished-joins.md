@@ -15,3 +15,7 @@ The price, which another tester measured: a joiner that lasts 5 s each time ende
 **Test.** `DyingJoinerTest` and `UnlistedTest`, three of whose cases had asserted that the trouble goes on. `UnlistedTest.aFalseRootDoesNotPutOffALeave`, `OpenHolesTest.aDeviceThatNeverFinishesJoiningEndsNoView` and `scenarios/known-failures/joiner-never-finishes.toml` are still expected to fail.
 
 **Found by** review.
+
+**A merge that brings nobody in is now called off** (V23). The members carry on during such a call anyway, so only its useless install ended their view. An honest joiner that dies before its answer now ends none: `DyingJoinerTest` had allowed one.
+The Spin model of early calls does not have this step. See also [B844](B844-restarted-root-taken-for-the-rest.md).
+What is left is a joiner that outranks the root and so calls itself, a view without slack, and a hostile device that says it is frozen out. To carry on through that last call too was considered. The root cannot see from the answers whether one of its own members is frozen, and would call off the view that it needs.

@@ -16,7 +16,10 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
   static List<Kind> kinds() {
     return List.of(
         new Kind(0, Call.class, in -> Call.read(in.text(), in)),
-        new Kind(1, Decline.class, in -> new Decline(in.text(), in.id())),
+        new Kind(
+            1,
+            Decline.class,
+            in -> new Decline(in.text(), in.id(), in.remaining() > 0 && in.u8() == 1)),
         new Kind(2, Answer.class, in -> Answer.read(in.text(), in)),
         new Kind(3, Install.class, in -> Install.read(in.text(), in)),
         new Kind(4, Fetch.class, in -> new Fetch(in.text(), in.id(), in.id(), in.number())),
@@ -143,11 +146,22 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
     }
   }
 
-  /** Either way: do not wait for me. */
-  record Decline(String group, long attempt) implements RollCallFrame {
+  /**
+   * Either way: do not wait for me.
+   *
+   * @param calledOff the root has decided nothing, so the old view goes on (V23)
+   */
+  record Decline(String group, long attempt, boolean calledOff) implements RollCallFrame {
+    public Decline(String group, long attempt) {
+      this(group, attempt, false);
+    }
+
     @Override
     public void write(Writer out) {
       out.id(attempt);
+      if (calledOff) {
+        out.flag(true);
+      }
     }
   }
 

@@ -106,18 +106,25 @@ final class Coordinator {
   void viewInstalled(boolean lostMembers, boolean gainedMembers) {
     if (gainedMembers) {
       waryUntilUs = fruitlessUs = LONG_AGO;
-    } else if (merging) {
-      // A side that has just come back may have been changing its parent as the call passed.
-      boolean isExcused = expectsAny && agenda.nowUs() - fruitlessUs > WARINESS_US;
-      waryUntilUs = isExcused ? waryUntilUs : agenda.nowUs() + WARINESS_US;
-      fruitlessUs = agenda.nowUs();
+      merging = false;
     }
-    merging = false;
+    noteIfFruitless();
     installedUs = heardUs = agenda.nowUs();
     heard = 0;
     splitUs = lostMembers ? agenda.nowUs() : splitUs;
     calledUs = LONG_AGO;
     standDown();
+  }
+
+  /** V19: the last roll call has brought nobody in. */
+  void noteIfFruitless() {
+    if (merging) {
+      // A side that has just come back may have been changing its parent as the call passed.
+      boolean isExcused = expectsAny && agenda.nowUs() - fruitlessUs > WARINESS_US;
+      waryUntilUs = isExcused ? waryUntilUs : agenda.nowUs() + WARINESS_US;
+      fruitlessUs = agenda.nowUs();
+      merging = false;
+    }
   }
 
   /** This member is not the root just now, or a roll call is under way. */

@@ -47,6 +47,12 @@ record Handover(String group, Tree tree) {
     }
   }
 
+  /** V23: there is no new view, and that one goes on. */
+  void onCalledOff(View view) {
+    view.pending().onCalledOff();
+    tree.children().forEach(child -> child.answered = 0);
+  }
+
   void onInstalled(long attempt, long view) {
     for (Tree.Child child : tree.children()) {
       // A lead that went out during the fetch named the old view, and must be put right.

@@ -62,6 +62,14 @@ final class Proposer {
         && view.stability().hasSlack();
   }
 
+  /** V23: whether a merge has brought just those who are in the view anyway. */
+  boolean changesNothing(RollCall current, View open) {
+    return current.caller() == null
+        && current.isEarly()
+        && current.cause() == Cause.MERGE
+        && current.isAnsweredBy(open, open.roster().everyone());
+  }
+
   /** V21: whether nobody else is on the way in, and no audit is due. */
   boolean mayDecideEarly(View view, TreeFrame.Report summary) {
     return !host.awaitsArrivals(false)

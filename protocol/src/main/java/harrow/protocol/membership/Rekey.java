@@ -144,7 +144,13 @@ final class Rekey {
 
     switch (frame) {
       case Call call -> onCall(from, call);
-      case Decline _ when current != null && current.caller() == from -> giveUp();
+      case Decline decline when current != null && current.caller() == from -> {
+        if (decline.calledOff() && current.isEarly() && views.open() instanceof View view) {
+          callOff(current, view);
+        } else {
+          giveUp();
+        }
+      }
       case Decline _ when current != null -> onDecline(current, from);
       case Vouch vouch when current != null -> current.onVouch(from, vouch);
       case Answer answer -> onAnswer(current, from, answer);
@@ -320,6 +326,10 @@ final class Rekey {
         calledAgain = true;
         return;
       }
+      if (views.open() instanceof View view && proposer.changesNothing(current, view)) {
+        callOff(current, view);
+        return;
+      }
       Member me = host.me(calledAs);
       drain();
       if (caller == null) {
@@ -407,6 +417,14 @@ final class Rekey {
     comingWeight = current.newWeight();
     latestFlush.begin(new Flush(station.agenda, group, current, terms.origins(), views.current()));
     return new Flushing(view, origin, decision.evidence(), current.cause(), current.isEarly());
+  }
+
+  private void callOff(RollCall current, View view) {
+    current.called().forEach(new Decline(group, current.attempt(), true)::sendTo);
+    abandonRollCall(false);
+    answeredSinceInstall = false;
+    handover.onCalledOff(view);
+    host.onCalledOff();
   }
 
   /** O9. An attempt that may fetch no more fails. */

@@ -175,10 +175,11 @@ final class RollCall {
     declined.add(child);
   }
 
-  /** The members of that view who have answered, or hang below a child that still may. */
+  /** The members of that view who have answered or left, or hang below a child that still may. */
   BitSet accountedFor(View view) {
     BitSet places = view.followers().coveredBy(link -> awaited.contains(link) && !link.isSuspect());
     places.or(view.roster().placesOf(tally.members()));
+    places.or(tally.leaversOf(view.id()).get(0, view.roster().size()));
     return places;
   }
 

@@ -75,6 +75,7 @@ final class Seat implements Surroundings {
   private final TreeReceiver receiver;
   private final BottleneckFinder bottlenecks;
   private final MemberCap cap;
+  private final LoadReceiver loads;
 
   private @Nullable Member me;
   private boolean leaving;
@@ -117,6 +118,7 @@ final class Seat implements Surroundings {
     past = new PastMembers(station, overlay.scout, register, views, farewells, twins);
     bottlenecks = new BottleneckFinder(station, group, tree);
     cap = new MemberCap(station, group, overlay, views, probation);
+    loads = new LoadReceiver(overlay, traffic, cap, bottlenecks);
     latecomers = new Latecomers(station.agenda, group, overlay, views, rekey);
     receiver = new TreeReceiver(group, overlay, views, rekey, traffic, twins, losses, latecomers);
   }
@@ -176,7 +178,7 @@ final class Seat implements Surroundings {
     }
     switch (frame) {
       case TreeFrame treeFrame -> receiver.receive(from, treeFrame);
-      case LoadFrame loadFrame -> onLoadFrame(from, loadFrame);
+      case LoadFrame loadFrame -> loads.receive(from, loadFrame);
       case RollCallFrame rollCallFrame -> rekey.receive(from, rollCallFrame);
       case RegisterFrame registerFrame -> register.receive(from, registerFrame);
       case LeaveFrame.Gone gone -> {
@@ -192,25 +194,6 @@ final class Seat implements Surroundings {
 
   boolean receive(Link from, StreamFrame frame) {
     return traffic.receive(from, frame);
-  }
-
-  private void onLoadFrame(Link from, LoadFrame frame) {
-    switch (frame) {
-      case LoadFrame.AskLoad _ -> overlay.offloader.onAsked(from);
-      case LoadFrame.Busy busy -> overlay.offloader.onBusy(from, busy.percent());
-      case LoadFrame.TakeRoot _ -> overlay.handover.onNominated(from);
-      case LoadFrame.Full _ -> cap.onFull(from);
-      case LoadFrame.Redirect redirect
-          when tree.isParent(from)
-              && traffic.viewFor(from, redirect.view()) instanceof View view
-              && redirect.place() < view.me() ->
-          overlay.selector.redirect(view.roster().get(redirect.place()));
-      case LoadFrame.Behind behind when traffic.viewFor(from, behind.view()) instanceof View view ->
-          bottlenecks.onBehind(from, view, behind);
-      case LoadFrame.HeldBack news when traffic.viewFor(from, news.view()) instanceof View view ->
-          bottlenecks.onHeldBack(from, view, news);
-      case LoadFrame.Redirect _, LoadFrame.Behind _, LoadFrame.HeldBack _ -> {}
-    }
   }
 
   @Override
@@ -290,6 +273,11 @@ final class Seat implements Surroundings {
   @Override
   public void onDeclined(Channel child) {
     latecomers.onDeclined(child);
+  }
+
+  @Override
+  public void onCalledOff() {
+    coordinator.noteIfFruitless();
   }
 
   int childCount() {

@@ -45,4 +45,7 @@ interface Surroundings {
   void onDecided(View next, List<Member> movers, RollCall attempt);
 
   void onInstalled(Views.Succession succession);
+
+  /** V23: a merge has brought nobody in, and has made no view. */
+  void onCalledOff();
 }

@@ -10,6 +10,7 @@ import harrow.protocol.roster.Delta;
 import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Roster;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -76,6 +77,11 @@ final class Tally {
     return byView.get(view) instanceof Count count
         && roster.select(count.holding.departed().get(0, roster.size())).stream()
             .anyMatch(leaver -> !includes(leaver.name()));
+  }
+
+  /** The members of that view who are said to have left it. */
+  BitSet leaversOf(long view) {
+    return byView.get(view) instanceof Count count ? count.holding.departed() : new BitSet();
   }
 
   int size() {

@@ -280,6 +280,10 @@ public final class Pending {
     calledUs = Math.min(calledUs, station.nowUs());
   }
 
+  public void onCalledOff() {
+    calledUs = NEVER;
+  }
+
   /**
    * V22: gives up those of the unnumbered messages, whose outcomes another view will give.
    * Newcomers are shown none that was sent before they were called.

@@ -19,7 +19,7 @@ class DyingJoinerTest {
   private boolean attached;
 
   @Test
-  void itEndsOneViewAndGetsInWhenItStays() {
+  void itEndsNoViewAndGetsInWhenItStays() {
     for (Host member : members) {
       member.forgetEvents();
       new Implant(member)
@@ -37,7 +37,7 @@ class DyingJoinerTest {
       mesh.runFor(5 * SECOND);
       joiner.freeze(false);
     }
-    assertThat(members.getFirst().all(Event.Rekeying.class)).hasSizeLessThanOrEqualTo(1);
+    assertThat(members).allMatch(member -> member.all(Event.Rekeying.class).isEmpty());
 
     joiner.restart(joiner.disk()).join(GROUP);
     mesh.awaitView(10 * SECOND, Stream.concat(members.stream(), Stream.of(joiner)).toList());

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.protocol.api.Event;
 import harrow.protocol.frame.Frame;
+import harrow.protocol.frame.RollCallFrame.Call;
 import harrow.protocol.frame.RollCallFrame.Decline;
 import harrow.protocol.frame.TreeFrame.Attach;
 import harrow.protocol.frame.TreeFrame.Hello;
@@ -47,6 +48,25 @@ class ManyLeavesTest {
 
     // The third site's answer, and then a call, an answer and an install over two levels.
     mesh.awaitView(8 * 280 * MS + 100 * MS, hosts);
+  }
+
+  /** B845: its parent has been called, and so tells of the leave only in its answer. */
+  @Test
+  void theRootDoesNotLookForALeaverThatAnAnswerNames() {
+    Mesh mesh = new Mesh(1, MS).withCrossings(280 * MS);
+    List<Host> hosts = new ArrayList<>(mesh.sites(2, 3, 30 * SECOND));
+
+    Host far = hosts.removeLast();
+
+    List<Frame> heard = new ArrayList<>();
+    new Implant(far).record(heard, frame -> !(frame instanceof Call));
+
+    hosts.remove(1).leave(GROUP);
+    mesh.await(5 * SECOND, "a call", () -> heard.stream().anyMatch(Call.class::isInstance));
+    far.leave(GROUP);
+
+    // The answer and the install cross once each.
+    mesh.awaitView(2 * 280 * MS + 150 * MS, hosts);
   }
 
   /** B230: the news of the leave has yet to reach the member that offers it. */
