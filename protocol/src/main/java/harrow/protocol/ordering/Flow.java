@@ -184,6 +184,9 @@ final class Flow {
 
   /** Numbers what there is room for, and returns whether this member is still the one to do so. */
   boolean number(long spanUs) {
+    if (!stability.isSettled() && station.nowUs() - bornUs < Promised.SPLIT_US) {
+      station.settlingUs = station.nowUs();
+    }
     if (numbering == null) {
       return false;
     }
@@ -202,7 +205,7 @@ final class Flow {
     if (followsUnsettled && !isLocal()) {
       appetite = Math.min(appetite, FIRST_WEIGHT + 2 * log.acknowledgedWeight() - log.carried());
     }
-    boolean yields = !numbering.hasMoreThanBulk() && backpressure.isClaimed();
+    boolean yields = !numbering.hasMoreThanBulk() && (backpressure.isClaimed() || mayDelayAKey());
     long before = log.carried();
     if (!numbering.poll(limit.weight(), limit.bulkWeight(), yields ? 0 : appetite)) {
       emptiedUs = station.nowUs();
@@ -223,6 +226,11 @@ final class Flow {
     }
     onLimit(limit.forSenders(numbering.waitingWeight()));
     return true;
+  }
+
+  /** O14: another node's flush may cross the same full link, and this node sees no claim for it. */
+  private boolean mayDelayAKey() {
+    return station.nowUs() - station.settlingUs < Promised.FADE_US && backpressure.isCongested();
   }
 
   /** Feeds the children. */

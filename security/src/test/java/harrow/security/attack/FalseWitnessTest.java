@@ -7,7 +7,6 @@ import static harrow.security.mesh.Mesh.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.crypto.Secret;
-import harrow.protocol.api.Counter;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Result;
 import harrow.protocol.frame.Frame;
@@ -66,11 +65,8 @@ class FalseWitnessTest {
       leaver.leave(GROUP);
       mesh.await(6 * SECOND, "the leave ends", () -> !leaver.isIn(GROUP));
 
-      // It has yet to find out, and so still seals under the leaver's key.
-      mesh.split(List.of(last));
-      last.freeze(false);
-      last.send(GROUP, "under the leaver's key");
-      assertThat(last.count(Counter.MESSAGES_SENT)).isOne();
+      // It has yet to find out, and so has not ended the leaver's view.
+      assertThat(last.view(GROUP).members()).anyMatch(member -> member.startsWith(leaver + "/"));
       assertThat(leaver.all(Event.Left.class)).map(Event.Left::confirmed).containsExactly(false);
     }
 

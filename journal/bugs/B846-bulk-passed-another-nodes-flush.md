@@ -1,0 +1,14 @@
+# B846: bulk in one group made another group's key late
+
+**Found by** a draw of `FlushBeforeBulkTest`, which failed about one in seven but for the four that are played.
+
+**How it showed.** Ten groups with different roots shared 256 kbit/s, and had bulk waiting when a member crashed. Two had no key 5 s later.
+
+**Cause.** The groups that had their new views first went on with their bulk. The others' flushes came from another node, so no link of theirs showed a claim.
+
+**Fix.** A node numbers no bulk for a congested link while any of its views is young and has not reached everybody (O14). 17 draws of 100 failed before, and 5 after.
+*Cost:* bulk on a full link pauses at each change of view, for 5 s at most.
+
+**Still open:** those five ([B193](../../docs/defects.md#a-key-comes-late)). Pausing from the roll call on gained nothing.
+
+**Test.** `FlushBeforeBulkTest.andAfterBulkInEachThatOnceHadTheLinkToItself`, at draw 2.
