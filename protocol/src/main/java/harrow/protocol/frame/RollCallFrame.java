@@ -158,10 +158,7 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
 
     @Override
     public void write(Writer out) {
-      out.id(attempt);
-      if (calledOff) {
-        out.flag(true);
-      }
+      out.id(attempt).flag(calledOff);
     }
   }
 

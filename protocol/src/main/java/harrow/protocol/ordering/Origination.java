@@ -41,7 +41,8 @@ final class Origination {
     this.submit = submit;
   }
 
-  void send(Send send) {
+  void send(Outbox.Held held) {
+    Send send = held.send();
     Dating.Ages ages =
         send.dateMs().isPresent() ? view.dating().agesOf(send.dateMs().getAsLong()) : null;
     List<Entry> entries =
@@ -51,7 +52,7 @@ final class Origination {
                 new Envelopes.Content(send.payload(), ages),
                 view.pending().isLate(send.priority()));
     station.counters.count(Counter.MESSAGES_SENT);
-    view.pending().add(send, entries);
+    view.pending().add(held, entries);
     entries.forEach(submit);
   }
 

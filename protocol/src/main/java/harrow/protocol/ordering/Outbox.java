@@ -52,7 +52,8 @@ public final class Outbox {
     }
   }
 
-  private record Held(Send send, long untilUs) {
+  /** A send, and the last time at which it may go out. */
+  record Held(Send send, long untilUs) {
     int weight() {
       return send.payload().bytes().length + OVERHEAD_BYTES;
     }
@@ -195,7 +196,7 @@ public final class Outbox {
     if (obstacle == null && !fresh && station.nowUs() > entry.untilUs) {
       refuse(send, "hold_ms ran out before it could go out");
     } else if (open != null && obstacle == null) {
-      open.send(send);
+      open.send(entry);
       line.drain.onSent(entry.weight());
     } else if (obstacle != null && station.agenda.due(entry.untilUs)) {
       refuse(send, obstacle.words + ", and hold_ms ran out");

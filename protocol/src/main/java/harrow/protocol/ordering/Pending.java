@@ -9,6 +9,7 @@ import harrow.protocol.api.Priority;
 import harrow.protocol.api.Result;
 import harrow.protocol.api.Send;
 import harrow.protocol.frame.Entry;
+import harrow.protocol.ordering.Outbox.Held;
 import harrow.protocol.station.Promised;
 import harrow.protocol.station.Station;
 import java.util.ArrayDeque;
@@ -36,9 +37,9 @@ public final class Pending {
   private static final int MAX_DOUBLINGS = 2;
 
   /** Only the last entry of a message has its send. */
-  private record Unordered(@Nullable Send send, Entry entry, long sentUs) {
+  private record Unordered(@Nullable Held held, Entry entry, long sentUs) {
     @Nullable Long token() {
-      return send == null ? null : send.token();
+      return held == null ? null : held.send().token();
     }
   }
 
@@ -135,13 +136,13 @@ public final class Pending {
     return admission.isLate(priority, lane(priority).sinceUs());
   }
 
-  void add(Send send, List<Entry> pieces) {
+  void add(Held send, List<Entry> pieces) {
     pieces.subList(0, pieces.size() - 1).forEach(piece -> enqueue(null, piece));
     enqueue(send, pieces.getLast());
     messages++;
   }
 
-  private void enqueue(@Nullable Send send, Entry entry) {
+  private void enqueue(@Nullable Held send, Entry entry) {
     Lane lane = lane(entry.priority());
     if (lane.unordered.isEmpty()) {
       lane.progressUs = station.nowUs();
@@ -182,7 +183,7 @@ public final class Pending {
     lane.repeats = 0;
     lane.progressUs = station.nowUs();
     lane.weight -= entry.weight();
-    if (first.send != null || entry.isMarker()) {
+    if (first.held != null || entry.isMarker()) {
       admission.onNumbered(entry.priority(), entry.weight(), station.nowUs() - first.sentUs);
     }
     unorderedWeight -= entry.weight();
@@ -288,15 +289,16 @@ public final class Pending {
    * V22: gives up those of the unnumbered messages, whose outcomes another view will give.
    * Newcomers are shown none that was sent before they were called.
    */
-  List<Send> recall(Predicate<Send> wanted, boolean forNewcomers) {
-    List<Send> sends = new ArrayList<>();
+  List<Held> recall(Predicate<Send> wanted, boolean forNewcomers) {
+    List<Held> sends = new ArrayList<>();
     for (Lane lane : lanes.values()) {
       for (int count = impersonated ? 0 : lane.unordered.size(); count > 0; count--) {
         Unordered next = lane.unordered.remove();
-        if (next.send != null
+        if (next.held != null
+            && station.nowUs() <= next.held.untilUs()
             && (!forNewcomers || next.sentUs >= calledUs)
-            && wanted.test(next.send)) {
-          sends.add(next.send);
+            && wanted.test(next.held.send())) {
+          sends.add(next.held);
           messages--;
           next = new Unordered(null, next.entry, next.sentUs);
         }

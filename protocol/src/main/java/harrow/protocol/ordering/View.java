@@ -3,7 +3,6 @@ package harrow.protocol.ordering;
 import static harrow.protocol.station.Agenda.LONG_AGO;
 
 import harrow.protocol.api.Audit;
-import harrow.protocol.api.Send;
 import harrow.protocol.frame.Digest;
 import harrow.protocol.frame.Entry;
 import harrow.protocol.frame.ReceiptFrame;
@@ -251,7 +250,7 @@ public final class View {
     flow.onReset(link);
   }
 
-  void send(Send send) {
+  void send(Outbox.Held send) {
     origination.send(send);
   }
 

@@ -58,7 +58,8 @@ class PendingTest {
     long counter = 1;
     for (; pending.hasRoom(priority); counter++) {
       pending.add(
-          new Send(counter, 1, new Payload(new byte[0], false), 0, 0, Priority.NORMAL, ""),
+          new Outbox.Held(
+              new Send(counter, 1, new Payload(new byte[0], false), 0, 0, Priority.NORMAL, ""), 0),
           List.of(new Entry(0, priority, counter, new byte[4000])));
     }
     return counter - 1;

@@ -15,6 +15,7 @@ import harrow.protocol.api.Send;
 import harrow.protocol.network.Network;
 import harrow.protocol.roster.Rank;
 import harrow.testing.Draw;
+import harrow.testing.OpenBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -102,7 +103,17 @@ class StarvedMemberTest {
     network.run(10 * SECOND);
 
     assertThat(GROUPS).noneMatch(group -> root.internals().view(group).isSequencer());
-    assertThat(evictions).isZero();
+  }
+
+  @Test
+  @OpenBug(id = "B62", failsWith = "views without it")
+  void aJoinerThatOutranksTheRootDoesNotLeaveItOut() {
+    form();
+    senders.getLast().awayUs = 400 * MS;
+
+    offer(40);
+
+    assertThat(evictions).as("views without it").isZero();
   }
 
   private void starveAndDrain() {

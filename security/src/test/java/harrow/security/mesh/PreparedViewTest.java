@@ -103,6 +103,22 @@ class PreparedViewTest {
         .contains(new Result.Unknown(view, true));
   }
 
+  /** B847: a send that is still on its way to the root when the view is decided. */
+  @Test
+  void norIsOneWhoseHoldHasRunOut() {
+    Host sender = rootsSide.getLast();
+    mesh.split(farSide);
+    long before = sender.count(Counter.MESSAGES_SENT);
+    int sends = sendFor(sender, 2 * SECOND, 0, "");
+    mesh.runFor(SECOND);
+
+    long refused = sender.results().stream().filter(Result.Refused.class::isInstance).count();
+    assertThat(sender.count(Counter.VIEWS_PREPARED)).isEqualTo(1);
+    assertThat(sender.count(Counter.MESSAGES_SENT) - before)
+        .as("sealed")
+        .isEqualTo(sends - refused);
+  }
+
   @Test
   void aHeadHasTheRootPrepareForTheLossOfItsLeaf() {
     hosts.getLast().kill();
