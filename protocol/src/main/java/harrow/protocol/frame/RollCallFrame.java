@@ -16,10 +16,7 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
   static List<Kind> kinds() {
     return List.of(
         new Kind(0, Call.class, in -> Call.read(in.text(), in)),
-        new Kind(
-            1,
-            Decline.class,
-            in -> new Decline(in.text(), in.id(), in.remaining() > 0 && in.u8() == 1)),
+        new Kind(1, Decline.class, in -> new Decline(in.text(), in.id())),
         new Kind(2, Answer.class, in -> Answer.read(in.text(), in)),
         new Kind(3, Install.class, in -> Install.read(in.text(), in)),
         new Kind(4, Fetch.class, in -> new Fetch(in.text(), in.id(), in.id(), in.number())),
@@ -28,7 +25,8 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
             6,
             Vouch.class,
             in -> new Vouch(in.text(), in.id(), in.list(Vouch.MOST, Voucher::read))),
-        new Kind(7, Doubt.class, in -> new Doubt(in.text(), in.id(), in.flag())));
+        new Kind(7, Doubt.class, in -> new Doubt(in.text(), in.id(), in.flag())),
+        new Kind(8, CallOff.class, in -> new CallOff(in.text(), in.id())));
   }
 
   int MAX_BASES = 3;
@@ -146,19 +144,19 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
     }
   }
 
-  /**
-   * Either way: do not wait for me.
-   *
-   * @param calledOff the root has decided nothing, so the old view goes on (V23)
-   */
-  record Decline(String group, long attempt, boolean calledOff) implements RollCallFrame {
-    public Decline(String group, long attempt) {
-      this(group, attempt, false);
-    }
-
+  /** Down the tree: the root has decided nothing, so the old view goes on (V23). */
+  record CallOff(String group, long attempt) implements RollCallFrame {
     @Override
     public void write(Writer out) {
-      out.id(attempt).flag(calledOff);
+      out.id(attempt);
+    }
+  }
+
+  /** Either way: do not wait for me. */
+  record Decline(String group, long attempt) implements RollCallFrame {
+    @Override
+    public void write(Writer out) {
+      out.id(attempt);
     }
   }
 

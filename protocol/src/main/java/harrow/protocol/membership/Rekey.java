@@ -6,6 +6,7 @@ import harrow.protocol.api.Counter;
 import harrow.protocol.frame.RollCallFrame;
 import harrow.protocol.frame.RollCallFrame.Answer;
 import harrow.protocol.frame.RollCallFrame.Call;
+import harrow.protocol.frame.RollCallFrame.CallOff;
 import harrow.protocol.frame.RollCallFrame.Cause;
 import harrow.protocol.frame.RollCallFrame.Decline;
 import harrow.protocol.frame.RollCallFrame.Fetch;
@@ -144,13 +145,10 @@ final class Rekey {
 
     switch (frame) {
       case Call call -> onCall(from, call);
-      case Decline decline when current != null && current.caller() == from -> {
-        if (decline.calledOff() && current.isEarly() && views.open() instanceof View view) {
+      case Decline _ when current != null && current.caller() == from -> giveUp();
+      case CallOff _
+          when current != null && current.caller() == from && views.open() instanceof View view ->
           callOff(current, view);
-        } else {
-          giveUp();
-        }
-      }
       case Decline _ when current != null -> onDecline(current, from);
       case Vouch vouch when current != null -> current.onVouch(from, vouch);
       case Answer answer -> onAnswer(current, from, answer);
@@ -166,7 +164,7 @@ final class Rekey {
         concludeEarly(early, me, () -> early.accept(install, me));
       }
       case Decline _, Fetch _, Tail _ -> latestFlush.receive(from, frame);
-      case RollCallFrame.Doubt _, Vouch _, Install _ -> {}
+      case RollCallFrame.Doubt _, Vouch _, Install _, CallOff _ -> {}
     }
     // At once, because the new view's frames may be next in the same packet.
     advance();
@@ -420,7 +418,7 @@ final class Rekey {
   }
 
   private void callOff(RollCall current, View view) {
-    current.called().forEach(new Decline(group, current.attempt(), true)::sendTo);
+    current.callOff();
     abandonRollCall(false);
     answeredSinceInstall = false;
     handover.onCalledOff(view);

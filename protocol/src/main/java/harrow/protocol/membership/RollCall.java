@@ -5,6 +5,7 @@ import static harrow.protocol.wire.MalformedException.require;
 
 import harrow.protocol.frame.RollCallFrame.Answer;
 import harrow.protocol.frame.RollCallFrame.Call;
+import harrow.protocol.frame.RollCallFrame.CallOff;
 import harrow.protocol.frame.RollCallFrame.Cause;
 import harrow.protocol.frame.RollCallFrame.Decline;
 import harrow.protocol.frame.RollCallFrame.Heard;
@@ -277,6 +278,12 @@ final class RollCall {
     if (caller != null && !answered && !caller.isDown()) {
       new Decline(call.group(), call.attempt()).sendTo(caller);
     }
+  }
+
+  /** V23. A child of an earlier build skips the first frame, and ends its view at the second. */
+  void callOff() {
+    called.forEach(new CallOff(call.group(), call.attempt())::sendTo);
+    called.forEach(new Decline(call.group(), call.attempt())::sendTo);
   }
 
   boolean hasExpired() {

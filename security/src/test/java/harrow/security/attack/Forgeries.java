@@ -165,6 +165,7 @@ final class Forgeries {
             new RegisterFrame.Updates(GROUP, false, List.of()),
             new Alarm(GROUP, view, all),
             new RollCallFrame.Doubt(GROUP, attempt, true),
+            new RollCallFrame.CallOff(GROUP, attempt),
             new Submit(view, forged),
             run,
             new Shared(run, all),
