@@ -1,5 +1,7 @@
 package harrow.protocol.link;
 
+import java.util.function.Predicate;
+
 /** Says whether the node has done what it can to hear of a device's revocation (R7). */
 public interface Vetting {
   /**
@@ -9,6 +11,9 @@ public interface Vetting {
    * @param wasLost whether the group has been missing it
    */
   boolean clears(Link device, long sinceUs, boolean wasLost);
+
+  /** Until now the node has shared a key with those devices. */
+  void onViewEnded(Predicate<Link> wasListed);
 
   /** Whether the node has just woken from so long a pause that its views vouch for nobody. */
   boolean hasSlept();

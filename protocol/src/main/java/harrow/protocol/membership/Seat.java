@@ -476,6 +476,7 @@ final class Seat implements Surroundings {
   /** Gives up the seat, and returns those who must be told. */
   List<Link> vacate() {
     rekey.quit();
+    quarantine.onDecided(Roster.EMPTY);
     unlisted.close();
     register.close();
     Set<Link> told = new LinkedHashSet<>(tree.neighbours());

@@ -44,8 +44,6 @@ public final class Quarantine {
   private final Predicate<String> isLost;
   private final Map<Link, Wait> waits = new LinkedHashMap<>();
   private Roster roster = Roster.EMPTY;
-  private Roster former = Roster.EMPTY;
-  private long decidedUs;
 
   public Quarantine(Agenda agenda, Tree tree, Vetting vetting, Predicate<String> isLost) {
     this.agenda = agenda;
@@ -54,15 +52,16 @@ public final class Quarantine {
     this.isLost = isLost;
   }
 
+  /** The roster is empty when the member leaves. */
   public void onDecided(Roster next) {
-    former = vetting.hasSlept() ? Roster.EMPTY : roster;
+    Roster former = roster;
+    vetting.onViewEnded(device -> lists(former, device));
     roster = next;
-    decidedUs = agenda.nowUs();
   }
 
   /** Whether a key may be made with that neighbour now. If not, the node begins to vet it. */
   public boolean admits(Link device) {
-    if ((lists(roster, device) || hasStayed(device)) && !vetting.hasSlept()) {
+    if (lists(roster, device) && !vetting.hasSlept()) {
       return true;
     }
     Wait wait = waits.getOrDefault(device, new Wait(agenda.nowUs()));
@@ -72,14 +71,6 @@ public final class Quarantine {
     waits.put(device, wait);
     agenda.wakeAt(agenda.nowUs() + LOOK_US);
     return false;
-  }
-
-  /** One that a view has left out, though it never lost touch, is no more new than a member. */
-  private boolean hasStayed(Link device) {
-    return lists(former, device)
-        && device.isLively()
-        && device.inTouchSinceUs() < decidedUs
-        && device.hasAnswered(decidedUs);
   }
 
   /** A revocation that spares the listed credential spares every later one, but no earlier. */

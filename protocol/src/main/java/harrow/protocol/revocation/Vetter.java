@@ -64,6 +64,9 @@ public final class Vetter implements Service, Vetting {
   /** A merge deals with a device several times, and on a slow path those are seconds apart. */
   private final Map<Link, Long> clearedUs = new HashMap<>();
 
+  /** When each device was last in a view with this node. */
+  private final Map<Link, Long> listedUs = new HashMap<>();
+
   /** Those that have yet to be counted, oldest first, and when the latest left. */
   private final ArrayDeque<Round> rounds = new ArrayDeque<>();
 
@@ -128,6 +131,9 @@ public final class Vetter implements Service, Vetting {
   @Override
   public void onReset(Link link) {
     subscribedUs.remove(link);
+    // The link may pass to another credential of that name.
+    listedUs.remove(link);
+    clearedUs.remove(link);
     if (!link.isDown()) {
       askedUs.remove(link);
     }
@@ -159,9 +165,27 @@ public final class Vetter implements Service, Vetting {
   }
 
   @Override
+  public void onViewEnded(Predicate<Link> wasListed) {
+    listedUs.keySet().removeIf(link -> !link.isLively());
+    if (!hasSlept()) {
+      links.all().stream()
+          .filter(link -> link.isLively() && wasListed.test(link))
+          .forEach(link -> listedUs.put(link, station.nowUs()));
+    }
+  }
+
+  /** Whether it has never lost touch since it was cleared, or since it shared a view. */
+  private boolean hasStayed(Link device) {
+    long listed = listedUs.getOrDefault(device, LONG_AGO);
+    return device.isLively()
+        && (device.inTouchSinceUs() < clearedUs.getOrDefault(device, LONG_AGO)
+            || (device.inTouchSinceUs() < listed && device.hasAnswered(listed)));
+  }
+
+  @Override
   public boolean clears(Link device, long sinceUs, boolean wasLost) {
     boolean slept = hasSlept();
-    if (!slept && clearedUs.containsKey(device)) {
+    if (!slept && hasStayed(device)) {
       return true;
     }
     long awakeUs = slept ? wokeUs : LONG_AGO;

@@ -237,6 +237,25 @@ class AskBeforeTrustTest {
     meetBenFirst(List.of(cho));
   }
 
+  @Test
+  void evenIfItHadOnlyJustAskedAboutHim() {
+    field.broadcasts = true;
+    ana.start();
+    ben.start(ana).join(GROUP);
+    Machine cho = field.add("cho", "camp").start(ana).join(GROUP);
+    field.awaitView(Promised.HEAL_US, List.of(ben, cho));
+    field.cut((one, _) -> one == cho);
+    ana.revoke(ben);
+    field.run(Promised.SPLIT_US);
+
+    cho.forgetEvents();
+    field.cut((one, other) -> one == ana && other == cho);
+    field.await(Promised.HEAL_US, "ben hears cho", () -> answersBen(cho));
+    field.run(LAG_US);
+
+    assertNoViewWithBen(cho);
+  }
+
   private void form(List<Machine> others) {
     ana.start().join(GROUP);
     ben.start(ana).join(GROUP);
