@@ -7,5 +7,6 @@
 **Cause.** `Quarantine` trusted the members of the view before for 5 s.
 
 **Fix.** [The wait has moved to the roll call](../asking-before-trusting.md), where it needs no exception. That page has the cost.
+The tester's case still leaked after that, since a device that had been cleared stayed so for 10 s. It now stays so only while its link stays in touch.
 
-**Test.** `AskBeforeTrustTest.soDoesOneThatWasAloneOnlyForAMoment`.
+**Test.** `AskBeforeTrustTest.soDoesOneThatWasAloneOnlyForAMoment` and `evenIfItHadOnlyJustAskedAboutHim`.

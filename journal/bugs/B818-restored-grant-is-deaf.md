@@ -6,6 +6,6 @@
 
 **Cause.** A lower generation counted as the registered device only if it had no further grant.
 
-**Fix.** It counts if it has the same keys, and no revocation can part the two. There is no cost.
+**Fix.** It counts if it has the same keys, and no revocation can part the two. The device itself, which no longer holds the other credential, knows that registration for its own. There is no cost.
 
 **Test.** `WideningTest.aDeviceIsPresentUnderALowerGenerationWithOtherGrants`.

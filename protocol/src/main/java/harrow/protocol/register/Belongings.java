@@ -86,13 +86,17 @@ public final class Belongings {
   private Belonging.Present presenceOf(Member member, @Nullable Registration registered) {
     Credential held = station.credentials.find(member.credential());
     int generation = member.generation();
-    if (held != null
-        && registered != null
-        && registered.credential().generation() > generation
-        && station.credentials.find(registered.credential()) instanceof Credential later
-        && later.isLaterOfSameDevice(held)) {
-      generation = later.generation();
+    if (held != null && registered != null && isOfSameDevice(registered, held)) {
+      generation = registered.credential().generation();
     }
     return new Belonging.Present(generation, member.contact().site(), held);
+  }
+
+  /** A node lacks a registration's credential only if it signed that itself, in an earlier run. */
+  private boolean isOfSameDevice(Registration later, Credential earlier) {
+    return station.credentials.find(later.credential()) instanceof Credential held
+        ? held.isLaterOfSameDevice(earlier)
+        : earlier.name().equals(station.identity.name())
+            && later.credential().generation() > earlier.generation();
   }
 }

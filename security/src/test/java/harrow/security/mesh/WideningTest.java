@@ -157,11 +157,14 @@ class WideningTest {
     mesh.runFor(10 * SECOND);
     first.freeze(true);
 
-    hosts.add(mesh.start(wide, "far").join(GROUP));
+    hosts.add(mesh.start(wide, "far").restart(first.disk()).join(GROUP));
     mesh.runFor(20 * SECOND);
 
     mesh.awaitView(0, hosts);
     assertThat(ana.status().groups().getFirst().missing()).isEmpty();
+    assertThat(hosts)
+        .map(host -> host.engine().bulk().belonging(GROUP).present().get("dee").generation())
+        .containsOnly(1);
   }
 
   private Identity enrol(DeviceKey key, String folder, String... grants) throws IOException {
