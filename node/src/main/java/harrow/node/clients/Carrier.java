@@ -3,6 +3,7 @@ package harrow.node.clients;
 import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.station.Agenda.SECOND;
 
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -17,10 +18,15 @@ final class Carrier implements Outlet {
    */
   private static final long DELAY_US = SECOND;
 
+  /** If it has learned of more devices, it stays this long to add those that are owed (H11). */
+  private static final long LINGER_US = 10 * SECOND;
+
   private final StoreDesk desk;
   private final String group;
   private @Nullable Session session;
   private long dueUs = NEVER;
+  private long endUs = NEVER;
+  private Map<String, Integer> knew = Map.of();
   private boolean wasPutOut;
 
   /** Its session, until the membership that it was in is over. */
@@ -38,7 +44,9 @@ final class Carrier implements Outlet {
 
   /** Returns when to look again. */
   long advance(long nowUs, boolean isSoleHolder, boolean isMember) {
-    if (session != null && (!isSoleHolder || wasPutOut)) {
+    endUs = isSoleHolder || session == null ? NEVER : Math.min(endUs, nowUs + LINGER_US);
+    if (session != null && (wasPutOut || nowUs >= endUs || (!isSoleHolder && !mayHaveLeftOut()))) {
+      endUs = NEVER;
       desk.disconnect(session);
       session = null;
     }
@@ -51,6 +59,7 @@ final class Carrier implements Outlet {
       wasPutOut = false;
       session = desk.switchboard.connect(this);
       desk.ask(session, new Request.Join(group, Optional.empty(), true));
+      knew = desk.belonging(group).generations();
     }
     visit = session != null || !isMember ? session : visit;
     boolean isOnlyHandingOver =
@@ -61,7 +70,12 @@ final class Carrier implements Outlet {
       refusesValues = isOnlyHandingOver;
       desk.jobs.tell(group, replica -> replica.refuseValues(isOnlyHandingOver));
     }
-    return dueUs;
+    return Math.min(dueUs, endUs);
+  }
+
+  private boolean mayHaveLeftOut() {
+    return !desk.absence(group).complete()
+        || !knew.entrySet().containsAll(desk.belonging(group).generations().entrySet());
   }
 
   boolean isIdle() {

@@ -197,6 +197,39 @@ class LeftOutTest {
     assertThat(toldTo(reader)).containsExactly(GAP);
   }
 
+  @Test
+  void anAuthorWithoutAClientStaysUntilItHasAddedIt() {
+    Client reader = arrive();
+    keep("order");
+    author.leave();
+    pass(8);
+    heal();
+
+    assertThat(toldTo(reader)).containsExactly("order");
+    assertThat(reader.await(Notice.View.class).view().members()).hasSize(2);
+  }
+
+  @Test
+  void itIsAddedAlthoughItComesBackToTheAuthorBeforeItsWitnessDoes() {
+    Client reader = arrive();
+    reader.leave();
+    author.leave();
+    pass(8);
+    author.heard.clear();
+    author.join();
+    keep("order");
+    net.cutOff.clear();
+    net.runFor(MS);
+    disks.get("ana").hangs = true;
+    pass(8);
+    reader.join();
+    author.awaitMembers(3);
+    disks.get("ana").hangs = false;
+    heal();
+
+    assertThat(toldTo(reader)).containsExactly("order");
+  }
+
   private Client arrive() {
     pass(1);
     Client reader = follow();

@@ -1,5 +1,6 @@
 package harrow.protocol.register;
 
+import harrow.crypto.Credential;
 import harrow.protocol.api.Seniority;
 import harrow.protocol.api.Seniority.Join;
 import harrow.protocol.roster.Member;
@@ -51,16 +52,37 @@ final class JoinTimes {
   /** That is now the latest word that the device belongs, or null if it does not. */
   void onChanged(String device, @Nullable Sighting join) {
     if (isSelf(device)) {
-      setOwn(join == null ? Seniority.NOT_YET : ownUs);
+      // A leave may be one that this disk had lost, so only the device's own wish ends its time.
+      if (!records.containsKey(device)) {
+        setOwn(ownUs);
+      }
     } else if (join == null) {
       others.remove(device);
       records.remove(device);
-    } else if (!(others.get(device) instanceof Join held
-        && held.generation() == join.credential().generation()
-        && held.serial() == join.serial())) {
-      // It may have left between the two.
-      put(device, new Join(join.credential().generation(), join.serial(), uptimeUs(), false));
+    } else {
+      int generation = join.credential().generation();
+      Join held = others.get(device);
+      Join next =
+          held != null
+                  && (held.generation() == generation
+                      || (station.credentials.find(join.credential()) instanceof Credential wider
+                          && wider.follows(held.generation())))
+                  && Serials.showNoLeave(held.serial(), join.serial())
+              ? new Join(generation, join.serial(), held.knownUs(), held.sawItArrive())
+              : new Join(generation, join.serial(), uptimeUs(), false);
+      if (!next.equals(held)) {
+        put(device, next);
+      }
     }
+  }
+
+  /** The disk holds this device's join. An earlier build has left no record of its time. */
+  void presumeOld() {
+    setOwn(Seniority.LONG_AGO);
+  }
+
+  void onResigned() {
+    setOwn(Seniority.NOT_YET);
   }
 
   /** The joiners are those that come from no other view (V24). */
@@ -83,11 +105,9 @@ final class JoinTimes {
   }
 
   private void setOwn(long sinceUs) {
-    if (sinceUs != ownUs) {
-      ownUs = sinceUs;
-      version++;
-      save(station.identity.name(), new Join(0, 0, sinceUs, false));
-    }
+    ownUs = sinceUs;
+    version++;
+    save(station.identity.name(), new Join(0, 0, sinceUs, false));
   }
 
   private void put(String device, Join join) {

@@ -36,6 +36,8 @@ final class OwnRegistration {
   /** While no member has noted a leave, peers are told again this often. One may have joined. */
   private static final long RETELL_US = 30 * SECOND;
 
+  private static final long LONGEST_RETELL_US = 3600 * SECOND;
+
   private static final int MAX_NOTED = 16;
 
   /**
@@ -71,6 +73,7 @@ final class OwnRegistration {
   private List<byte[]> records = List.of();
   private @Nullable Address reviewedAddress;
   private long correctedUs = Agenda.LONG_AGO;
+  private long retellUs = RETELL_US;
   private long toldUs = Agenda.LONG_AGO;
 
   OwnRegistration(Station station, Register register) {
@@ -147,6 +150,7 @@ final class OwnRegistration {
     boolean isNew = wish != Wish.LEAVE;
     wish = Wish.LEAVE;
     if (isNew) {
+      register.joinTimes.onResigned();
       int tag =
           Serials.tagFor(
               station.runKey.id(), held() instanceof Registration held ? held.serial() : 0);
@@ -192,7 +196,14 @@ final class OwnRegistration {
   }
 
   private void sign(boolean joins) {
-    int last = held() instanceof Registration held ? held.serial() : 0;
+    // The numbers go on under a new grant, so that they still show whether a leave lies between.
+    int last =
+        held() instanceof Registration held
+            ? held.serial()
+            : register.find(station.identity.name()) instanceof Registration before
+                    && signer().credential().follows(before.credential().generation())
+                ? before.serial()
+                : 0;
     int serial = joins ? Serials.joinAfter(last) : Serials.leaveAfter(last, owed.tag);
     if (serial > Member.MAX_SERIAL) {
       // Only a copy of this device's key could have used the numbers up.
@@ -205,6 +216,7 @@ final class OwnRegistration {
         && latest.isLaterThan(next))) {
       register.put(next);
       told.clear();
+      retellUs = RETELL_US;
       notedBy.clear();
       owe(joins ? owed : new Owed(true, owed.tag, owed.isBlind, false));
     }
@@ -272,8 +284,10 @@ final class OwnRegistration {
     if (!(news() instanceof Registration news)) {
       return;
     }
-    if (notedBy.isEmpty() && station.nowUs() - toldUs >= RETELL_US) {
+    if (notedBy.isEmpty() && !told.isEmpty() && station.nowUs() - toldUs >= retellUs) {
       told.clear();
+      // Nobody may ever use a group that this device once joined alone.
+      retellUs = news.isJoin() ? Math.min(4 * retellUs, LONGEST_RETELL_US) : RETELL_US;
     }
     told.removeIf(link -> !link.isInUse());
     for (Link link : List.copyOf(links.all())) {

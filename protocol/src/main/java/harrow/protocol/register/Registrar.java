@@ -114,6 +114,9 @@ public final class Registrar implements Service {
     if (kept.register.knows(station.identity.name())) {
       kept.last.presume();
     }
+    if (kept.register.belongs(station.identity.name())) {
+      kept.register.joinTimes.presumeOld();
+    }
     restore(
         table(SINCE, group),
         record -> kept.register.joinTimes.restore(record, kept.register::belongs));

@@ -37,6 +37,15 @@ final class Serials {
     return isTagged(serial) && serial % STEP == tag + 1;
   }
 
+  /**
+   * Whether two joins differ only as by a change of address. An earlier build's leave is missed.
+   */
+  static boolean showNoLeave(int join, int later) {
+    return Math.max(join, later) < STEP
+        || (later <= LAST_TAGGED && (later - join) % STEP == 0)
+        || join == later;
+  }
+
   private static boolean isTagged(int serial) {
     return serial >= STEP && serial <= LAST_TAGGED;
   }

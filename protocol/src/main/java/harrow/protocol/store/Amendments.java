@@ -9,6 +9,7 @@ import harrow.protocol.kept.Addendum;
 import harrow.protocol.kept.Addendum.Entry;
 import harrow.protocol.kept.Attachment;
 import harrow.protocol.kept.Digest;
+import harrow.protocol.station.Promised;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -215,8 +216,7 @@ final class Amendments {
   }
 
   private @Nullable Entry entryFor(Feed feed, String device, Join join) {
-    if (join.sawItArrive()
-        || !(records.get(RecordKind.CLAIM, Testimony.keyOf(feed, device)) instanceof Held held)
+    if (!(records.get(RecordKind.CLAIM, Testimony.keyOf(feed, device)) instanceof Held held)
         || held.author().name().equals(device)
         || !(Testimony.in(held, feed, entitlement) instanceof Testimony word)
         || word.generation() != join.generation()
@@ -225,6 +225,11 @@ final class Amendments {
     }
     long knownForUs = records.nowUs() - held.bornUs() + word.knownMs() * MS;
     long belongedForUs = knownForUs - knownForUs / DRIFT - MARGIN_US;
+    if (join.sawItArrive() && belongedForUs < records.nowUs() - knownUs(join) + Promised.SPLIT_US) {
+      // The witness only met it on its way in. It waits for nothing earlier, which would be out of
+      // order.
+      return null;
+    }
     List<HeldPost> before = new ArrayList<>(1);
     HeldPost first =
         firstOf(

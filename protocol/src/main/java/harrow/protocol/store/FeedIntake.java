@@ -99,6 +99,9 @@ final class FeedIntake {
       feed.activeUs = Math.max(feed.activeUs, activeUs);
       posts.feeds.touch(feed);
     }
+    if (in.remaining() == 0 && wasDormant) {
+      posts.omissions.onBareHeader(feed);
+    }
     boolean goesFurther = in.remaining() > 0 && onExtent(feed, in);
     if (posts.mayHold(feed)) {
       posts.onExpired(feed, expiredSeq);

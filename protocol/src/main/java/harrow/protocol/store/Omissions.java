@@ -38,6 +38,15 @@ final class Omissions {
     }
   }
 
+  /** An earlier build has passed the feed on, so all that dates it is its author's wall clock. */
+  void onBareHeader(Feed feed) {
+    if (feed.extent.lastSeq == 0 && !feed.isFile() && !posts.isListed(feed)) {
+      feed.extent.lastSentUs =
+          posts.records.nowUs() - Math.max(0, posts.records.wallUs() - feed.header.baseUs());
+      open.putIfAbsent(feed, NEVER);
+    }
+  }
+
   /** Whether this device may have belonged, without that author's knowing, by that time. */
   boolean mayHaveBelonged(String author, long byUs) {
     Seniority seniority = posts.feeds.entitlement.belonging().seniority();

@@ -1,0 +1,86 @@
+package harrow.security.mesh;
+
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.SECOND;
+import static harrow.security.mesh.Mesh.GROUP;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.protocol.api.Memory;
+import harrow.protocol.api.Seniority;
+import harrow.protocol.frame.DeviceFrame.Resign;
+import harrow.protocol.frame.Frame;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** G15: since when a device is known to belong. */
+class SeniorityTest {
+  private final Mesh mesh = new Mesh(1, 20 * MS);
+  private final List<Host> hosts = mesh.sites(2, 1, 10 * SECOND);
+  private final Host witness = hosts.getFirst();
+  private final Host dan = hosts.getLast();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNewAddressKeepsItAndAnUnseenLeaveEndsIt(boolean leaves) {
+    Seniority.Join before = at(witness).others().get(dan.name());
+    mesh.split(List.of(dan));
+    if (leaves) {
+      dan.resign(GROUP);
+    }
+    mesh.runFor(6 * SECOND);
+    dan.freeze(true);
+    mesh.start(dan.identity(), "far").restart(dan.disk()).join(GROUP);
+    mesh.heal();
+    mesh.runFor(20 * SECOND);
+
+    Seniority.Join after = at(witness).others().get(dan.name());
+    assertThat(after.serial()).isGreaterThan(before.serial());
+    assertThat(after.knownUs() > before.knownUs()).isEqualTo(leaves);
+  }
+
+  @Test
+  void aJoinThatAnEarlierBuildSavedIsOld() {
+    var tables = new HashMap<>(dan.disk().tables());
+    tables.keySet().removeIf(table -> table.startsWith("since/"));
+    dan.restart(dan.disk().withTables(tables)).join(GROUP);
+    mesh.runFor(10 * SECOND);
+
+    assertThat(at(dan).ownUs()).isEqualTo(Seniority.LONG_AGO);
+  }
+
+  @Test
+  void aLeaveThatAnEmptiedDiskHadLostDoesNotEndIt() {
+    dan.resign(GROUP);
+    mesh.runFor(6 * SECOND);
+    mesh.split(List.of(dan));
+    mesh.awaitView(30 * SECOND, List.of(dan.restart(Memory.EMPTY).join(GROUP)));
+    long sinceUs = at(dan).ownUs();
+    mesh.heal();
+    mesh.runFor(20 * SECOND);
+
+    assertThat(at(dan).ownUs()).isEqualTo(sinceUs);
+  }
+
+  @Test
+  void aJoinThatNobodyNotesIsSeldomRepeated() {
+    Host hq = mesh.start(mesh.enrol("hq", "*"), "west").join("maps");
+    Host car = mesh.start(mesh.enrol("car", "*"), "east", List.of(hq.address())).join("maps");
+    mesh.await(30 * SECOND, "a view", () -> Mesh.shareView("maps", List.of(hq, car)));
+    car.join("unused");
+    mesh.runFor(5 * SECOND);
+    List<Frame> told = new ArrayList<>();
+    new Implant(hq).record(told, _ -> true);
+    car.leave("unused");
+    mesh.runFor(600 * SECOND);
+
+    assertThat(told).filteredOn(Resign.class::isInstance).hasSizeBetween(1, 4);
+  }
+
+  private static Seniority at(Host host) {
+    return host.engine().bulk().belonging(GROUP).seniority();
+  }
+}
