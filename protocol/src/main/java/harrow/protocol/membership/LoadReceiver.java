@@ -17,7 +17,7 @@ record LoadReceiver(Overlay overlay, Traffic traffic, MemberCap cap, BottleneckF
           when overlay.tree.isParent(from)
               && traffic.viewFor(from, redirect.view()) instanceof View view
               && redirect.place() < view.me() ->
-          overlay.selector.redirect(view.roster().get(redirect.place()));
+          overlay.redirect(view.roster().get(redirect.place()));
       case LoadFrame.Behind behind when traffic.viewFor(from, behind.view()) instanceof View view ->
           bottlenecks.onBehind(from, view, behind);
       case LoadFrame.HeldBack news when traffic.viewFor(from, news.view()) instanceof View view ->

@@ -3,6 +3,7 @@ package harrow.protocol.overlay;
 import harrow.protocol.frame.TreeFrame;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
+import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.roster.Shape;
 import harrow.protocol.roster.UplinkClass;
@@ -71,6 +72,11 @@ public final class Overlay {
     return Promised.FADE_US / 2
         + 2 * tree.roundTripUs()
         + 3 * Starvation.cycleUs(above.peerPressure());
+  }
+
+  /** T13: the parent is overloaded, and that member is to take its place. */
+  public void redirect(Member delegate) {
+    selector.redirect(delegate);
   }
 
   /** That peer is no longer in the group, so it is neither looked for nor a way to the root. */
