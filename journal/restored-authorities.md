@@ -18,10 +18,11 @@ Only those two were built.
 **Why a clock.** Take two copies that never meet. In one world A issues ben and then B revokes him; in the other B revokes him and then A issues his replacement. Without clocks both sign the same bytes in both worlds, yet the credential must be void in one and valid in the other.
 
 **How.** `GenerationClock` counts a block for each tenth of a second of the authority's first day, and from then on one for each 800,000th of its age. That is 3 s after a month, 40 s after a year and 7 minutes after ten, and lasts 40 years.
+The time of birth is the beginning of the key's seed. It was first in a file of its own, and a backup without that ran on another clock. An older key counts from 2027.
 Clocks that nobody sets drift apart ten times as fast. A command waits for a fresh block if one comes within 2 s. A revocation voids all up to the present block, and a replacement begins beyond it. Nodes compare generations as before, and read no clock.
 
 A name that was never revoked keeps its small generations, which rosters spell in one byte. A copy must still outrank what the original issued without revoking (B510), so `origin` notes the ledger's inode and time of change, which no copy keeps. A copy issues nothing below the block in which it noticed that.
-If its clock is earlier than the ledger's last use, it takes the time to be as much later instead. If that still does not raise its floor, it leaps a hundred blocks.
+If its clock is earlier than the ledger's last use, it takes the time to be as much later instead, for that command only: a guess that was saved spoilt later commands. If that still does not raise its floor, it leaps a hundred blocks.
 
 **Cost.** A replacement's generation has eight or nine digits, and takes three or four bytes more in a roster. A command waits 0.1 s, or up to 2 s in the authority's first weeks.
 A first restore used to need no clock. Now one whose clock is slow, or whose original's was fast, misses a replacement that was issued within that error.

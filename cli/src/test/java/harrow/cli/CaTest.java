@@ -312,11 +312,15 @@ class CaTest {
         .isGreaterThan(identity("keys/ana").credential().generation());
   }
 
-  @Test
-  void copiesThatTakeTurnsEachRevokeWhatTheOtherHasIssued() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copiesThatTakeTurnsEachRevokeWhatTheOtherHasIssued(boolean lacksOrigin) throws Exception {
     // What one name has used up must not stop the clock for the others.
     succeed("revoke ~/ca ana --generation 99999999 --out ~");
     copy("ca", "spare");
+    if (lacksOrigin) {
+      Files.delete(home.resolve("spare/origin"));
+    }
     succeed("revoke ~/spare ben --out ~");
     succeed("issue ~/spare --groups ops --out ~/0 ben");
 

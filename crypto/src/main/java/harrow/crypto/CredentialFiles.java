@@ -154,7 +154,11 @@ public final class CredentialFiles {
   private static CertificateAuthority assemble(Path directory, Secret seed)
       throws CredentialException {
     CertificateAuthority ca = assembleAsWritten(directory, seed);
-    return ca.from(LedgerOrigin.load(directory.resolve(LEDGER), ca.isDeputy(), Instant.now()));
+    Path ledger = directory.resolve(LEDGER);
+    return ca.from(
+        ca.isDeputy()
+            ? LedgerOrigin.asNoted(ledger)
+            : LedgerOrigin.load(ledger, GenerationClock.of(seed), Instant.now()));
   }
 
   private static CertificateAuthority assembleAsWritten(Path directory, Secret seed)
@@ -187,6 +191,11 @@ public final class CredentialFiles {
     } else {
       createCa(directory, ca, Optional.empty());
     }
+  }
+
+  /** One that is to be saved, and whose copies must therefore agree on its age. */
+  public static CertificateAuthority newCa(Entropy entropy) {
+    return new CertificateAuthority(GenerationClock.seedBornAt(Instant.now(), entropy), Map.of());
   }
 
   /** Saves a new authority or deputy. Never replaces another's files. */
@@ -226,7 +235,9 @@ public final class CredentialFiles {
             ledger.append(
                 name + " " + entry.generation() + (entry.revoked() ? " revoked\n" : " valid\n")));
     TextFiles.write(directory.resolve(LEDGER), ledger.toString(), PUBLIC);
-    ca.origin().save(directory.resolve(LEDGER), Instant.now());
+    if (ca.isDeputy() || !ca.origin().isGuess()) {
+      ca.origin().save(directory.resolve(LEDGER));
+    }
   }
 
   /** Whether the directory is an authority's, even if its key is kept elsewhere. */

@@ -2,8 +2,11 @@ package harrow.crypto;
 
 import static harrow.crypto.Credential.BLOCK;
 
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -21,6 +24,8 @@ record GenerationClock(Instant born) {
   /** A clock that shows an earlier time was never set. */
   private static final Instant EARLIEST = Instant.parse("2025-01-01T00:00:00Z");
 
+  private static final byte[] MARK = "born:".getBytes(StandardCharsets.US_ASCII);
+
   /** Beyond all that earlier versions took from their clocks. */
   private static final int FIRST_BLOCK = 250_000;
 
@@ -35,8 +40,27 @@ record GenerationClock(Instant born) {
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(2);
   private static final Duration WAIT_STEP = Duration.ofMillis(10);
 
-  static GenerationClock startedAt(Instant now) {
-    return now.isBefore(EARLIEST) ? OF_UNKNOWN_AGE : new GenerationClock(now);
+  /**
+   * A new authority's seed. It begins with the time, since the key is the one thing that every copy
+   * has. That leaves 184 random bits, for a key whose strength is 128.
+   */
+  static Secret seedBornAt(Instant now, Entropy entropy) {
+    byte[] seed = new byte[Secret.BYTES];
+    entropy.fill(seed);
+    if (now.isAfter(EARLIEST)) {
+      ByteBuffer.wrap(seed).put(MARK).putInt((int) now.getEpochSecond());
+    }
+    return new Secret(seed);
+  }
+
+  static GenerationClock of(Secret seed) {
+    byte[] whole = seed.bytes();
+    ByteBuffer bytes = ByteBuffer.wrap(Arrays.copyOf(whole, MARK.length + Integer.BYTES));
+    Arrays.fill(whole, (byte) 0);
+    return bytes.slice(0, MARK.length).equals(ByteBuffer.wrap(MARK))
+        ? new GenerationClock(
+            Instant.ofEpochSecond(Integer.toUnsignedLong(bytes.getInt(MARK.length))))
+        : OF_UNKNOWN_AGE;
   }
 
   /** The first generation of the block of that time. */
@@ -50,10 +74,9 @@ record GenerationClock(Instant born) {
   Instant awaitFreshBlock(Instant now) {
     Instant fresh = now;
     if (generationAt(now.plus(LONGEST_WAIT)) > generationAt(now)) {
-      long startNs = System.nanoTime();
       while (generationAt(fresh) == generationAt(now)) {
         LockSupport.parkNanos(WAIT_STEP.toNanos());
-        fresh = now.plusNanos(System.nanoTime() - startNs);
+        fresh = fresh.plus(WAIT_STEP);
       }
     }
     return fresh;

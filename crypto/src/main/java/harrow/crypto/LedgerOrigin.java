@@ -12,79 +12,67 @@ import java.util.regex.Pattern;
  * What an authority must assume of its other copies, whose signatures its ledger lacks. See
  * journal/restored-authorities.md.
  *
+ * @param present no other copy has signed this generation or a later one, if the clocks were right
+ * @param floor the present when this ledger was found to be a copy, or 0
  * @param usedAt the time of the latest command
- * @param floor the clock's generation when this ledger was found to be a copy, or 0
+ * @param isGuess whether it is a copy whose clock is plainly slow. A guess serves for one command.
  */
-record LedgerOrigin(GenerationClock clock, Instant usedAt, int floor) {
+record LedgerOrigin(int present, int floor, Instant usedAt, boolean isGuess) {
   /** Of an authority that was never on a disk, and so has no copies. */
   static final LedgerOrigin UNSAVED = withoutClock(0);
 
   private static final String FILE = "origin";
   private static final String HEAD = "harrow-origin-2 ";
   private static final Pattern LINE =
-      Pattern.compile(HEAD + "(\\d{1,15}) (\\d{1,15}) (\\d{1,9}) ?(.*)");
+      Pattern.compile(HEAD + "(\\d{1,9}) (\\d{1,9}) (\\d{1,15}) ?.*");
   private static final Pattern FORMER_LINE = Pattern.compile("harrow-origin-1 copy (\\d{1,9})");
   private static final int MAX_BYTES = 256;
 
   /** While the floor is ahead of the clock, a copy outruns a hundred revocations of a name. */
   private static final int BLIND_LEAP = 100 * Credential.BLOCK;
 
-  /** As for a deputy, whose warrants leave it no room to follow one. */
   static LedgerOrigin withoutClock(int floor) {
-    return new LedgerOrigin(GenerationClock.OF_UNKNOWN_AGE, Instant.EPOCH, floor);
+    return new LedgerOrigin(floor, floor, Instant.EPOCH, false);
   }
 
-  /** No other copy has signed this generation or a later one, if the clocks were right. */
-  int present() {
-    return usedAt.equals(Instant.EPOCH) ? floor : Math.max(floor, clock.generationAt(usedAt));
-  }
-
-  /** For a command that begins now. */
-  static LedgerOrigin load(Path ledger, boolean isDeputy, Instant now) {
+  /** A deputy's stays as it was appointed, since its warrants leave no room to follow a clock. */
+  static LedgerOrigin asNoted(Path ledger) {
     String text = read(ledger.resolveSibling(FILE));
     Matcher line = LINE.matcher(text);
     Matcher former = FORMER_LINE.matcher(text);
-    LedgerOrigin noted = UNSAVED;
-    if (line.matches()) {
-      noted =
-          new LedgerOrigin(
-              new GenerationClock(Instant.ofEpochMilli(Long.parseLong(line.group(1)))),
-              Instant.ofEpochMilli(Long.parseLong(line.group(2))),
-              Integer.parseInt(line.group(3)));
-    } else if (former.matches()) {
-      noted = withoutClock(Integer.parseInt(former.group(1)));
-    }
+    return line.matches()
+        ? new LedgerOrigin(
+            Integer.parseInt(line.group(1)),
+            Integer.parseInt(line.group(2)),
+            Instant.ofEpochMilli(Long.parseLong(line.group(3))),
+            false)
+        : withoutClock(former.matches() ? Integer.parseInt(former.group(1)) : 0);
+  }
+
+  /** For a command of the authority's that begins now. */
+  static LedgerOrigin load(Path ledger, GenerationClock clock, Instant now) {
+    LedgerOrigin noted = asNoted(ledger);
     String mark = markOf(ledger);
-    return isDeputy
-        ? withoutClock(noted.floor)
-        : noted.usedAgain(now, mark.isEmpty() || !text.endsWith(" " + mark));
+    boolean isCopy = mark.isEmpty() || !read(ledger.resolveSibling(FILE)).endsWith(" " + mark);
+    Instant latest = noted.usedAt.isAfter(clock.born()) ? noted.usedAt : clock.born();
+    boolean isGuess = isCopy && now.isBefore(latest);
+    // A slow clock cannot say how old a backup is. Its error is the only measure.
+    Instant time =
+        isGuess ? latest.plus(Duration.between(now, latest)) : clock.awaitFreshBlock(now);
+    int byClock = clock.generationAt(time);
+    int present = byClock >= noted.floor ? byClock : noted.floor + (isCopy ? BLIND_LEAP : 0);
+    return new LedgerOrigin(present, isCopy ? present : noted.floor, time, isGuess);
   }
 
-  private LedgerOrigin usedAgain(Instant now, boolean isCopy) {
-    Instant time = clock.awaitFreshBlock(now.isAfter(clock.born()) ? now : clock.born());
-    if (!isCopy) {
-      return new LedgerOrigin(clock, time, floor);
-    }
-    // A clock that is plainly slow cannot say how old a backup is. Its error is the only measure.
-    Instant latest = usedAt.isAfter(clock.born()) ? usedAt : clock.born();
-    int byClock =
-        clock.generationAt(
-            now.isBefore(latest) ? latest.plus(Duration.between(now, latest)) : time);
-    return new LedgerOrigin(clock, time, byClock >= floor ? byClock : floor + BLIND_LEAP);
-  }
-
-  /** That ledger has just been written. A new authority's clock starts now. */
-  void save(Path ledger, Instant now) {
-    Instant born = (equals(UNSAVED) ? GenerationClock.startedAt(now) : clock).born();
+  /** That ledger has just been written. */
+  void save(Path ledger) {
     try {
       TextFiles.write(
           ledger.resolveSibling(FILE),
-          HEAD
-              + "%s %s %s %s\n"
-                  .formatted(born.toEpochMilli(), usedAt.toEpochMilli(), floor, markOf(ledger)),
+          HEAD + "%s %s %s %s\n".formatted(present, floor, usedAt.toEpochMilli(), markOf(ledger)),
           TextFiles.PUBLIC);
     } catch (CredentialException _) {
-      // It then passes for a copy, which is always safe.
+      // It then passes for a copy.
     }
   }
 

@@ -16,13 +16,15 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** An authority is copied on its first day, and both are used later. */
 class LedgerOriginTest {
   private static final Instant BORN = Instant.parse("2030-01-01T00:00:00Z");
+  private static final GenerationClock CLOCK =
+      GenerationClock.of(GenerationClock.seedBornAt(BORN, Entropy.seeded(1)));
 
   @TempDir Path original;
   @TempDir Path copy;
 
   @BeforeEach
   void makeAndCopy() throws IOException {
-    LedgerOrigin.UNSAVED.save(Files.createFile(original.resolve("ledger")), BORN);
+    LedgerOrigin.UNSAVED.save(Files.createFile(original.resolve("ledger")));
     Files.createFile(copy.resolve("ledger"));
     Files.copy(original.resolve("origin"), copy.resolve("origin"));
   }
@@ -46,10 +48,11 @@ class LedgerOriginTest {
   }
 
   @Test
-  void soDoesOneThatHasOnlyTheKeyAndTheLedger() throws IOException {
+  void oneThatHasOnlyTheKeyAndTheLedgerKeepsTheSameClock() throws IOException {
     Files.delete(copy.resolve("origin"));
 
-    assertThat(present(copy, BORN)).isGreaterThan(present(original, BORN));
+    assertThat(present(copy, BORN.plusSeconds(60)))
+        .isStrictlyBetween(present(original, BORN), present(original, BORN.plusSeconds(120)));
   }
 
   @Test
@@ -64,7 +67,22 @@ class LedgerOriginTest {
     assertThat(present(copy, BORN)).isGreaterThan(800_000_000 + Credential.BLOCK);
   }
 
+  @Test
+  void aSlowClocksGuessIsNotSaved(@TempDir Path home) throws IOException {
+    CredentialFiles.saveCa(home, CredentialFiles.newCa(Entropy.seeded(1)));
+    Instant tomorrow = Instant.now().plus(Duration.ofDays(1));
+    Files.writeString(home.resolve("origin"), "harrow-origin-2 0 0 " + tomorrow.toEpochMilli());
+
+    CertificateAuthority slow = CredentialFiles.loadCa(home);
+    CredentialFiles.saveLedger(home, slow);
+
+    assertThat(
+            LedgerOrigin.load(home.resolve("ledger"), GenerationClock.of(slow.seed()), tomorrow)
+                .present())
+        .isLessThan(slow.origin().present());
+  }
+
   private static int present(Path authority, Instant now) {
-    return LedgerOrigin.load(authority.resolve("ledger"), false, now).present();
+    return LedgerOrigin.load(authority.resolve("ledger"), CLOCK, now).present();
   }
 }

@@ -51,6 +51,7 @@ public final class Group {
   private final Station station;
   private final Belongings belongings;
   private final Links links;
+  private final Vetting vetting;
   private final String name;
   private final Views views;
   private final Outbox outbox;
@@ -84,6 +85,7 @@ public final class Group {
     this.station = station;
     belongings = new Belongings(station, registrar, name);
     this.links = links;
+    this.vetting = vetting;
     this.name = name;
     this.observer = observer;
 
@@ -370,6 +372,10 @@ public final class Group {
   /** The links to its parent and its children. */
   public List<Link> neighbours() {
     return seat.neighbours();
+  }
+
+  public Vetting vetting() {
+    return vetting;
   }
 
   public String name() {

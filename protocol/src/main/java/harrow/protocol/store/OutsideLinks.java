@@ -8,9 +8,11 @@ import harrow.protocol.api.Belonging;
 import harrow.protocol.api.Bulk;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
+import harrow.protocol.link.Vetting;
 import harrow.protocol.membership.Group;
 import harrow.protocol.station.Station;
 import harrow.protocol.store.Lanes.Lane;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,6 +32,16 @@ final class OutsideLinks {
   /** A device that is outside forgets the members once all have been silent for this long. */
   private static final long SILENCE_US = 300 * SECOND;
 
+  /** Vetting's answers come to the node and not here, so a held piece is looked at this often. */
+  private static final long RELEASE_US = SECOND / 20;
+
+  /** A device says little until it is answered. Overflow resets its link. */
+  private static final int MAX_HELD_BYTES = 256 << 10;
+
+  private static final int LEAST_BYTES = 1 << 10;
+
+  private record Held(Lane lane, long sinceUs, List<byte[]> pieces) {}
+
   final Map<Link, Lane> lanes = new LinkedHashMap<>();
   private final Station station;
   private final Lanes allLanes;
@@ -37,6 +49,14 @@ final class OutsideLinks {
   private final Set<Long> called = new HashSet<>();
   private List<Link> absent = List.of();
   private List<Bulk.Outsider> reported = List.of();
+
+  /** What each device has said while it is being vetted (R7). */
+  private final Map<Link, Held> held = new LinkedHashMap<>();
+
+  /** Null at a device that is outside, which gives nothing away. */
+  private @Nullable Vetting vetting;
+
+  private long releasedUs;
   private long lookUs;
   private long heardUs;
 
@@ -48,6 +68,8 @@ final class OutsideLinks {
 
   /** A member uses the links that it has anyway, and dials nobody. */
   void review(Group membership, Links links, Bulk.Listener listener) {
+    vetting = membership.vetting();
+    release(listener);
     if (station.nowUs() < lookUs) {
       return;
     }
@@ -111,12 +133,36 @@ final class OutsideLinks {
   void onPiece(Link from, byte[] piece, Bulk.Listener listener) {
     if (lanes.get(from) instanceof Lane lane && called.contains(lane.neighbour.id())) {
       heardUs = station.nowUs();
-      listener.onPiece(group, lane.neighbour.id(), piece);
+      List<byte[]> pieces =
+          held.computeIfAbsent(from, _ -> new Held(lane, heardUs, new ArrayList<>())).pieces;
+      pieces.add(piece);
+      release(listener);
+      if (held.containsKey(from)
+          && pieces.stream().mapToInt(each -> Math.max(LEAST_BYTES, each.length)).sum()
+              > MAX_HELD_BYTES) {
+        from.abandon();
+      }
     }
+  }
+
+  private void release(Bulk.Listener listener) {
+    releasedUs = station.nowUs();
+    new LinkedHashMap<>(held)
+        .forEach((from, its) -> {
+          if (!its.lane.equals(lanes.get(from))) {
+            held.remove(from);
+          } else if (vetting == null || vetting.clears(from, its.sinceUs, false)) {
+            held.remove(from);
+            its.pieces.forEach(piece -> listener.onPiece(group, its.lane.neighbour.id(), piece));
+          }
+        });
   }
 
   /** When a device that is absent is to be looked at again, even if the node is idle. */
   long dueUs() {
+    if (!held.isEmpty()) {
+      return releasedUs + RELEASE_US;
+    }
     return absent.size() > lanes.size() ? lookUs : NEVER;
   }
 

@@ -6,12 +6,15 @@ import static harrow.protocol.station.Agenda.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.protocol.api.Address;
+import harrow.protocol.api.Bulk;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Memory;
+import harrow.protocol.api.Neighbour;
 import harrow.protocol.api.Status;
 import harrow.protocol.frame.Codec;
 import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.RollCallFrame;
+import harrow.protocol.frame.StoreFrame;
 import harrow.protocol.frame.TreeFrame;
 import harrow.protocol.frame.TreeFrame.Need;
 import harrow.protocol.frame.TreeFrame.Pace;
@@ -254,6 +257,46 @@ class AskBeforeTrustTest {
     field.run(LAG_US);
 
     assertNoViewWithBen(cho);
+  }
+
+  /** H10: ben belongs, is in no view, and asks cho's store for kept messages. */
+  @Test
+  void aDeviceThatFetchesFromOutsideTheViewIsVettedToo() {
+    Machine cho = field.add("cho", "camp");
+    form(List.of(cho));
+    ben.leave(GROUP);
+    List<Bulk.Outsider> outsiders = new ArrayList<>();
+    List<byte[]> heeded = new ArrayList<>();
+    Bulk store = cho.engine().bulk();
+    store.listen(
+        new Bulk.Listener() {
+          @Override
+          public void onNeighbours(String group, Bulk.View view, List<Neighbour> all) {}
+
+          @Override
+          public void onPiece(String group, long neighbour, byte[] piece) {
+            heeded.add(piece);
+          }
+
+          @Override
+          public void onOutsiders(String group, boolean isMember, List<Bulk.Outsider> all) {
+            outsiders.addAll(all);
+          }
+        });
+    store.open(GROUP);
+    field.cut((one, _) -> one == cho);
+    revokeBen();
+    field.cut((one, _) -> one == ana);
+    field.run(2 * Promised.HEAL_US);
+    byte[] piece = {3, 1, 0, 1};
+    store.send(GROUP, outsiders.getLast().neighbour().id(), 0, List.of(piece));
+    field.run(LAG_US / 3);
+
+    ben.say(cho, new StoreFrame(GROUP, piece));
+    field.run(LAG_US / 9);
+
+    assertThat(heeded).as("heeded while ana may yet answer").isEmpty();
+    field.await(Promised.SPLIT_US, "nobody knows better", () -> !heeded.isEmpty());
   }
 
   private void form(List<Machine> others) {

@@ -6,6 +6,7 @@ import harrow.crypto.CertificateAuthority;
 import harrow.crypto.Credential;
 import harrow.crypto.CredentialFiles;
 import harrow.crypto.Entropy;
+import harrow.crypto.Revocation;
 import harrow.testing.OpenBug;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -50,6 +51,19 @@ class RestoredDeputyTest {
     assertThat(CredentialFiles.loadCa(original).revoke("ben").covers(stolen))
         .as("the copy's credential is revoked")
         .isTrue();
+  }
+
+  @Test
+  @OpenBug(id = "B821", failsWith = "the replacement is born revoked")
+  void aReplacementOutlastsWhatAnotherCopyHasRevoked(@TempDir Path home) throws IOException {
+    authority.issue("ben", OPS, entropy);
+    Path disk = Files.createTempDirectory(home, "disk");
+    CredentialFiles.createCa(disk, authority, Optional.empty());
+    Revocation byACopy = CredentialFiles.loadCa(disk).revoke("ben");
+
+    assertThat(byACopy.covers(CredentialFiles.loadCa(disk).issue("ben", OPS, entropy).credential()))
+        .as("the replacement is born revoked")
+        .isFalse();
   }
 
   private void assertRevokesAfterRollback(CertificateAuthority signer, Path home)
