@@ -26,7 +26,7 @@ Vetting a member that a view had only just left out made splits late by a round 
 Making the view at once, and holding sends, was only reasoned: every member would have to hold its sends, deliveries and store, and clients would be shown the revoked device.
 Knocks every few seconds from every node broke the figures for idle traffic, and were thinned to those of D9.
 
-**Cost.** A join or a heal takes up to 2 s longer while any peer is off, and a node's first meeting on a local network 1.25 s. A call that passes an unvetted edge holds the group's sends for as long.
+**Cost.** A join or a heal takes up to 2 s longer while any peer is off, or 3 s if that may be a relay, and a node's first meeting on a local network 1.25 s. A call that passes an unvetted edge holds the group's sends for as long.
 In `merge-storm` the link fails again in mid-merge, and the last fragments meet 3 s after that. Its slowest heal is therefore about 6 s, against a bar of 5 s. Sharing one wait among devices that come close together might keep the bar, but is B702 again.
 
 **What is left.** Only the two members at a new edge ask. The device learns who belongs to the group while it waits.

@@ -6,6 +6,7 @@
 
 **Cause.** R7 counted a peer as asked once it had been dialled over UDP. The first dial over TCP came after 3 s.
 
-**Fix.** The question goes over TCP too, to each silent given peer that may be a relay. That costs two connections to each, while a device is vetted.
+**Fix.** The question goes over TCP too, to each silent given peer that may be a relay. That costs two connections to each, while a device is vetted, and 0.9 s more patience.
+A second tester found that a relay 200 ms away was still not awaited. A peer whose handshake had just ended counted as neither dialled nor asked, so it is now asked first.
 
 **Test.** `AskBeforeTrustTest.andARelayThatOnlyTcpReaches`.

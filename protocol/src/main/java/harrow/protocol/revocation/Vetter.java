@@ -200,6 +200,11 @@ public final class Vetter implements Service, Vetting {
       askForDigest(device);
       return false;
     }
+    for (Address peer : unheard) {
+      if (links.at(peer) instanceof Link link && link.isLively()) {
+        askForDigest(link);
+      }
+    }
     long countsFromUs =
         Math.min(Math.max(arrivalOf(device, wasLost), awakeUs), sinceUs + FRESH_US) + LAG_US;
     if (!isAnswerComing(device, sinceUs)) {
@@ -215,11 +220,6 @@ public final class Vetter implements Service, Vetting {
     if (station.agenda.due(
         roundUs < countsFromUs ? Math.clamp(countsFromUs, roundUs + SHARED_US, nextUs) : nextUs)) {
       ask(unheard);
-    }
-    for (Address peer : unheard) {
-      if (links.at(peer) instanceof Link link && link.isLively()) {
-        askForDigest(link);
-      }
     }
     return false;
   }
@@ -351,6 +351,7 @@ public final class Vetter implements Service, Vetting {
   /** Its silence shows nothing if it is a relay, and UDP is blocked (W8). */
   private boolean mayNeedTcp(Address peer) {
     return station.effects.hasTcp()
+        && given.get().contains(peer)
         && peer.isPublic()
         && !station.isOnLocalNetwork(peer)
         && (!(links.at(peer) instanceof Link link)
@@ -358,6 +359,10 @@ public final class Vetter implements Service, Vetting {
   }
 
   private long patienceUs(Address peer) {
+    if (mayNeedTcp(peer)) {
+      // The connection takes a round trip of its own.
+      return 2 * Promised.LONGEST_RTT_US + LOCAL_US;
+    }
     if (links.at(peer) instanceof Link link && link.isMeasured()) {
       return Math.min(2 * link.longRttUs(), Promised.LONGEST_RTT_US);
     }

@@ -50,8 +50,11 @@ class AskBeforeTrustTest {
     meetBenFirst(List.of(cho));
   }
 
-  @Test
-  void andARelayThatOnlyTcpReaches() {
+  /** This network's TCP needs no connection, so the longest way stands for the time of that. */
+  @ParameterizedTest
+  @ValueSource(ints = {20, 200, 300, 450})
+  void andARelayThatOnlyTcpReaches(int oneWayMs) {
+    field.farUs = oneWayMs * MS;
     Machine relay = field.add("relay", "cloud", "");
     relay.relay = true;
     relay.moveTo(Address.v4(0xcb007101, 7400));
