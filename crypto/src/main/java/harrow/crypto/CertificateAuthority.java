@@ -1,6 +1,7 @@
 package harrow.crypto;
 
 import static harrow.crypto.Credential.BLOCK;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -82,7 +83,25 @@ public final class CertificateAuthority {
 
   /** Makes a device's key here and enrols it. */
   public Identity issue(String name, List<String> grants, Entropy entropy) {
-    DeviceKey device = DeviceKey.create(entropy);
+    return enrol(name, grants, DeviceKey.create(entropy));
+  }
+
+  /**
+   * The same, with a key that opens the stores of the name's earlier ones since its last
+   * revocation.
+   */
+  public Identity issueInLine(String name, List<String> grants, Entropy entropy) {
+    int generation =
+        ledger.get(name) instanceof Entry last && !last.revoked()
+            ? last.generation()
+            : nextGeneration(name);
+    Secret line = seed.derive("device line", (name + "/" + generation / BLOCK).getBytes(UTF_8));
+    DeviceKey device = DeviceKey.ofLine(line, entropy);
+    line.erase();
+    return enrol(name, grants, device);
+  }
+
+  private Identity enrol(String name, List<String> grants, DeviceKey device) {
     KeyRequest request = device.request(name);
     Credential credential = sign(request, grants);
     return new Identity(device, credential, authority, passFor(request, credential));
@@ -99,14 +118,18 @@ public final class CertificateAuthority {
 
   /** Enrols a key that was made on its device. */
   public Credential sign(KeyRequest request, List<String> grants) {
-    // A view lists a name and a generation, so no two credentials may share both (R3).
-    Entry last = ledger.getOrDefault(request.name(), new Entry(-1, false));
-    // A replacement must also outlast what other copies have revoked.
-    int least = last.revoked() ? origin.present() : origin.floor();
-    int generation = Math.max(least, last.generation() + 1);
+    int generation = nextGeneration(request.name());
     return note(
         Credential.sign(
             key, warrantFor(request.name(), generation, grants), request, generation, grants));
+  }
+
+  /** A view lists a name and a generation, so no two credentials may share both (R3). */
+  private int nextGeneration(String name) {
+    Entry last = ledger.getOrDefault(name, new Entry(-1, false));
+    // A replacement must also outlast what other copies have revoked.
+    int least = last.revoked() ? origin.present() : origin.floor();
+    return Math.max(least, last.generation() + 1);
   }
 
   /** Adds grants to a credential of this authority. Returns the same one if it has them all. */
@@ -206,7 +229,8 @@ public final class CertificateAuthority {
     List<Warrant> bare = new ArrayList<>();
     for (String name : names) {
       int used = sofar.get(name) instanceof Entry last ? last.generation() : 0;
-      int lastGeneration = endOfBlock(Math.max(origin.floor(), used)) + DEPUTY_BLOCKS * BLOCK;
+      // It stops short of the end of a block, so that voiding it says nothing of a loss.
+      int lastGeneration = endOfBlock(Math.max(origin.floor(), used)) + DEPUTY_BLOCKS * BLOCK - 1;
       given.add(Warrant.sign(key, name, lastGeneration, deputyKey, grants));
       bare.add(Warrant.sign(key, name, lastGeneration, deputyKey, List.of()));
     }
@@ -220,7 +244,7 @@ public final class CertificateAuthority {
     for (Warrant each : given) {
       ledger.merge(
           each.name(),
-          new Entry(each.lastGeneration(), false),
+          new Entry(endOfBlock(each.lastGeneration()), false),
           (known, shown) -> known.generation() >= shown.generation() ? known : shown);
     }
   }
@@ -237,7 +261,7 @@ public final class CertificateAuthority {
   /** Voids all that a deputy has signed or can sign for a name, and nothing issued here since. */
   public Revocation revoke(Warrant warrant) {
     requireNoDeputy();
-    noteRevoked(warrant.name(), warrant.lastGeneration());
+    noteRevoked(warrant.name(), endOfBlock(warrant.lastGeneration()));
     // If what was issued since has been revoked too, this must not say less.
     int generation =
         ledger.get(warrant.name()) instanceof Entry last && last.revoked()
@@ -273,7 +297,7 @@ public final class CertificateAuthority {
     Warrant warrant = warrants.get(name);
     if (warrant == null) {
       throw new IllegalArgumentException("this deputy was not appointed for '" + name + "'");
-    } else if (generation > warrant.lastGeneration()) {
+    } else if (endOfBlock(generation) > warrant.lastGeneration()) {
       throw new IllegalArgumentException(
           "only the authority can sign generation " + generation + " of '" + name + "'");
     } else if (!warrant.allows(name, generation, grants)) {
@@ -296,7 +320,7 @@ public final class CertificateAuthority {
         (known, shown) -> known.generation() > shown.generation() ? known : shown);
   }
 
-  private static int endOfBlock(int generation) {
+  static int endOfBlock(int generation) {
     return (generation / BLOCK + 1) * BLOCK - 1;
   }
 

@@ -141,7 +141,11 @@ public final class Credential {
 
   /** The same, whatever their grants. A restored authority can give the wider the lower number. */
   public boolean isLaterOfSameDevice(Credential earlier) {
-    return follows(earlier.generation) && Arrays.equals(holder(), earlier.holder());
+    return follows(earlier.generation) && hasKeysOf(earlier);
+  }
+
+  public boolean hasKeysOf(Credential other) {
+    return Arrays.equals(holder(), other.holder());
   }
 
   /** The name and the keys, which stay the same when a credential is widened. */

@@ -4,6 +4,8 @@ import java.util.Arrays;
 
 /** A device's long-term secret, from which come one key for links and one for signatures. */
 public final class DeviceKey {
+  private static final int HALF = Secret.BYTES / 2;
+
   private final Secret seed;
   private final Secret dhSecret;
   private final SigningKey signingKey;
@@ -16,6 +18,26 @@ public final class DeviceKey {
 
   public static DeviceKey create(Entropy entropy) {
     return new DeviceKey(Secret.random(entropy));
+  }
+
+  /**
+   * Half of its seed is random, which is all the strength of its curves. The other half is common
+   * to the keys that the authority makes for one device.
+   */
+  static DeviceKey ofLine(Secret line, Entropy entropy) {
+    byte[] own = new byte[HALF];
+    entropy.fill(own);
+    byte[] seed = line.bytes();
+    System.arraycopy(own, 0, seed, HALF, HALF);
+    Arrays.fill(own, (byte) 0);
+    return new DeviceKey(new Secret(seed));
+  }
+
+  /** The half that it shares with the other keys of its line. */
+  Secret line() {
+    byte[] shared = seed.bytes();
+    Arrays.fill(shared, HALF, Secret.BYTES, (byte) 0);
+    return new Secret(shared);
   }
 
   /** What to carry to the authority to have this key enrolled under the name. */

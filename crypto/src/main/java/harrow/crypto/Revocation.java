@@ -58,6 +58,19 @@ public final class Revocation {
         : generation > other.generation;
   }
 
+  /**
+   * Whether one of that generation ends a deputy, for a name that has been issued again and not
+   * lost. Only the authority can sign it.
+   */
+  public static boolean supersedesOnly(int generation) {
+    return generation + 1 == forLossOf(generation);
+  }
+
+  /** The generation of the revocation for a lost device that has that one. */
+  public static int forLossOf(int generation) {
+    return CertificateAuthority.endOfBlock(generation);
+  }
+
   public boolean covers(Credential credential) {
     return credential.name().equals(name) && credential.generation() <= generation;
   }

@@ -18,15 +18,15 @@ class DeputyTest {
 
   @Test
   void onlyWhatLiesWithinTheWarrantIsAccepted() {
-    assertThat(authority.check(credential(warrant, "cho", 1099, "ops-n?"))).isPresent();
+    assertThat(authority.check(credential(warrant, "cho", 1098, "ops-n?"))).isPresent();
     assertThat(authority.check(credential(warrant, "ana", 0, "ops-north"))).isEmpty();
-    assertThat(authority.check(credential(warrant, "cho", 1100, "ops-north"))).isEmpty();
+    assertThat(authority.check(credential(warrant, "cho", 1099, "ops-north"))).isEmpty();
     assertThat(authority.check(credential(warrant, "cho", -1, "ops-north"))).isEmpty();
     for (String grant : List.of("medics", "*", "ops*", "op?-*")) {
       assertThat(authority.check(credential(warrant, "cho", 0, grant))).as(grant).isEmpty();
     }
-    assertThat(authority.checkRevocation(revocation("cho", 1099))).isPresent();
-    assertThat(authority.checkRevocation(revocation("cho", 1100))).isEmpty();
+    assertThat(authority.checkRevocation(revocation("cho", 999))).isPresent();
+    assertThat(authority.checkRevocation(revocation("cho", 1099))).isEmpty();
     assertThat(authority.checkRevocation(revocation("ana", 0))).isEmpty();
   }
 
@@ -61,7 +61,7 @@ class DeputyTest {
   @Test
   void revokingADeputyVoidsAllThatItCanSignAndNothingLater() {
     Credential later = ca.issue("cho", List.of("medics"), entropy).credential();
-    Credential highest = authority.check(credential(warrant, "cho", 1099, "ops-1")).orElseThrow();
+    Credential highest = authority.check(credential(warrant, "cho", 1098, "ops-1")).orElseThrow();
     Revocation dismissal = ca.revoke(warrant);
     assertThat(dismissal.covers(highest)).isTrue();
     assertThat(dismissal.covers(later)).isFalse();

@@ -54,7 +54,7 @@ final class IssueCommand implements Callable<Integer> {
       }
       for (String name : new LinkedHashSet<>(names)) {
         Enrolment.warnIfEnrolled(open.ca(), name, spec.commandLine().getErr());
-        issued.add(open.ca().issue(name, enrolment.grants(), entropy));
+        issued.add(open.ca().issueInLine(name, enrolment.grants(), entropy));
       }
       open.saveLedger();
       open.saveIssued(spec.commandLine().getErr());

@@ -57,6 +57,11 @@ final class Disk {
 
   void restore(Image image) {
     removeStore();
+    overwrite(image);
+  }
+
+  /** The files stay the same ones, as after a kill. */
+  void overwrite(Image image) {
     memory = image.memory;
     try {
       for (var file : image.files.entrySet()) {

@@ -33,6 +33,11 @@ final class Drive implements Store {
   }
 
   @Override
+  public long wallUs() {
+    return store.wallUs();
+  }
+
+  @Override
   public boolean mayHoldRecords() {
     return disk.hasStore();
   }

@@ -132,7 +132,7 @@ final class Machine implements Network.Program {
       Disk.Image left = disk.image();
       drive.close();
       if (how == Change.KILLED) {
-        disk.restore(left);
+        disk.overwrite(left);
       }
     }
   }

@@ -15,10 +15,12 @@ import harrow.protocol.kept.Spans;
 import harrow.protocol.store.Had;
 import harrow.protocol.store.Kept;
 import harrow.protocol.store.RecentlyLive;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +46,10 @@ final class GroupKept {
   private Belonging belonging = Belonging.UNKNOWN;
   private RecentlyLive.@Nullable Place reached;
   private boolean missedLive;
-  private boolean failed;
+
+  /** The clients that know of the present failure. */
+  private final Set<Session> warned = new HashSet<>();
+
   private boolean wasAsked;
 
   GroupKept(StoreDesk desk, String group) {
@@ -198,11 +203,7 @@ final class GroupKept {
     inquiries.values().forEach(Inquiry::onChanged);
     unstored.onChanged();
     inboxes(_ -> true).forEach(Inbox::onChanged);
-    if (desk.outputs.failureOf(group) instanceof String reason) {
-      warnClients(reason);
-    } else {
-      failed = false;
-    }
+    warnClients();
   }
 
   void onDiskOverdue() {
@@ -210,15 +211,18 @@ final class GroupKept {
     onChanged();
   }
 
-  private void warnClients(String reason) {
-    if (!failed && (!delivered.isEmpty() || desk.outputs.summary(group).messages() > 0)) {
-      failed = true;
-      desk.switchboard
-          .hearersOfKept(group)
-          .forEach(client ->
-              client.tell(
-                  new Notice.FromStore(
-                      group, new KeptNotice(null, new KeptNotice.Failed(reason)))));
+  private void warnClients() {
+    if (!(desk.outputs.failureOf(group) instanceof String reason)) {
+      warned.clear();
+      return;
+    }
+    boolean isInUse = !delivered.isEmpty() || desk.outputs.summary(group).messages() > 0;
+    warned.removeIf(client -> !client.hearsKept(group));
+    for (Session client : desk.switchboard.hearersOfKept(group)) {
+      if ((isInUse || !client.consumerIn(group).isEmpty()) && warned.add(client)) {
+        client.tell(
+            new Notice.FromStore(group, new KeptNotice(null, new KeptNotice.Failed(reason))));
+      }
     }
   }
 
@@ -237,6 +241,7 @@ final class GroupKept {
         inboxes(client -> summary.hasUnread() || !client.consumerIn(group).isEmpty())) {
       nextUs = Math.min(nextUs, inbox.advance(nowUs));
     }
+    warnClients();
     unstored.advance();
     inquiries.values().removeIf(Inquiry::isOver);
     for (Inquiry<?> inquiry : inquiries.values()) {

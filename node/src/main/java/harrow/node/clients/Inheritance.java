@@ -5,6 +5,7 @@ import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.protocol.store.Replicas;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Takes up the groups and claims that an earlier run has left, as soon as the disk allows. */
 final class Inheritance {
@@ -13,6 +14,7 @@ final class Inheritance {
   private final StoreDesk desk;
   private long retryUs = NEVER;
   private boolean pending;
+  private @Nullable String failure;
 
   Inheritance(StoreDesk desk) {
     this.desk = desk;
@@ -23,6 +25,11 @@ final class Inheritance {
     return pending;
   }
 
+  /** Why the disk cannot even say which groups it has, or null. */
+  @Nullable String failure() {
+    return failure;
+  }
+
   void read() {
     pending = true;
     retryUs = NEVER;
@@ -31,6 +38,10 @@ final class Inheritance {
         Replicas::claimsByGroup,
         answer -> {
           pending = answer.reason() != null;
+          failure = answer.reason();
+          if (pending) {
+            desk.engageAll();
+          }
           answer.match(
               found -> found.forEach(this::resume), _ -> retryUs = desk.nowUs() + RETRY_US);
           desk.wake();

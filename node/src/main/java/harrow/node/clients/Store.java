@@ -40,6 +40,11 @@ public interface Store {
   /** Whether an earlier run may have stored anything. */
   boolean mayHoldRecords();
 
+  /** The wall clock by which it stamps, or 0 if it has none. */
+  default long wallUs() {
+    return 0;
+  }
+
   /**
    * Writes are done in the order given, and are answered in that order once they are on the disk.
    */

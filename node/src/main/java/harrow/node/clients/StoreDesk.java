@@ -40,8 +40,9 @@ final class StoreDesk implements Bulk.Listener {
   final Pages pages = new Pages(this);
 
   private final StoreRequests requests = new StoreRequests(this);
-  private final Inheritance inheritance = new Inheritance(this);
+  final Inheritance inheritance = new Inheritance(this);
   private final Bulk bulk;
+  private final IdleClocks idleClocks;
   private final Authors authors;
   private final Entropy entropy;
   private final Map<String, GroupStore> groups = new LinkedHashMap<>();
@@ -65,6 +66,7 @@ final class StoreDesk implements Bulk.Listener {
     this.bulk = bulk;
     this.store = new WatchedStore(store);
     this.entropy = entropy;
+    idleClocks = new IdleClocks(this, bulk);
     authors = new Authors(authority);
     jobs = new StoreJobs(this.store, this::wake);
     outputs = new StoreOutputs(this, bulk);
@@ -88,6 +90,7 @@ final class StoreDesk implements Bulk.Listener {
   /** A client that takes kept messages has joined. A disk without any need not be asked. */
   void onConsumer(Session session, Request.Join join) {
     session.consume(join);
+    wake();
     if (!join.consumer().isEmpty()
         && !inheritance.isPending()
         && !outputs.hasRecordsOf(join.group())) {
@@ -120,6 +123,7 @@ final class StoreDesk implements Bulk.Listener {
         engage(group).onView();
         wake();
       }
+      case Event.View _ -> idleClocks.onView(group);
       case Event.Left _ when at != null -> {
         at.onLeft();
         wake();
@@ -191,6 +195,7 @@ final class StoreDesk implements Bulk.Listener {
     if (!groups.isEmpty() || outputs.hasRecords()) {
       followRevocations();
     }
+    idleClocks.advance(nowUs, tenures.keySet());
     boolean wasOverdue = isDiskOverdue();
     store.poll(outputs);
     store.look(nowUs);
@@ -236,6 +241,10 @@ final class StoreDesk implements Bulk.Listener {
     return groups.keySet();
   }
 
+  void engageAll() {
+    tenures.keySet().forEach(this::engage);
+  }
+
   GroupStore engage(String group) {
     followRevocations();
     if (groups.get(group) instanceof GroupStore at) {
@@ -251,6 +260,19 @@ final class StoreDesk implements Bulk.Listener {
   public void onNeighbours(String group, Bulk.View view, List<Neighbour> neighbours) {
     engage(group).onNeighbours(view, neighbours);
     wake();
+  }
+
+  @Override
+  public long wallUs() {
+    return store.wallUs();
+  }
+
+  /** A member refills from the others, but an author that has left must come back for that. */
+  @Override
+  public void onRestarted(String device) {
+    outputs.groupsWithMessages().stream()
+        .filter(group -> !tenures.containsKey(group))
+        .forEach(group -> jobs.offer(group, 0, replica -> replica.kept().onRestarted(device)));
   }
 
   @Override

@@ -97,7 +97,9 @@ final class StoreOutputs implements Replicas.Outputs {
   }
 
   @Nullable String failureOf(String group) {
-    return desk.isDiskOverdue() ? StoreQueue.DISK_HANGS : failures.get(group);
+    return desk.isDiskOverdue()
+        ? StoreQueue.DISK_HANGS
+        : failures.getOrDefault(group, desk.inheritance.failure());
   }
 
   /** Nobody uses the group's store any more, so its thread may forget it. */
@@ -115,7 +117,9 @@ final class StoreOutputs implements Replicas.Outputs {
     Set<String> named = new TreeSet<>(summaries.keySet());
     named.addAll(valueBytes.keySet());
     named.addAll(desk.isDiskOverdue() ? desk.groups() : failures.keySet());
-    joined.stream().filter(group -> keepChatS.applyAsLong(group) > 0).forEach(named::add);
+    joined.stream()
+        .filter(group -> keepChatS.applyAsLong(group) > 0 || desk.inheritance.failure() != null)
+        .forEach(named::add);
     return named.stream().map(group -> usage(group, keepChatS.applyAsLong(group))).toList();
   }
 
@@ -129,6 +133,10 @@ final class StoreOutputs implements Replicas.Outputs {
         kept.soleHolder(),
         Objects.requireNonNullElse(failureOf(group), ""),
         keepChatS);
+  }
+
+  List<String> groupsWithMessages() {
+    return summaries.keySet().stream().filter(group -> summary(group).messages() > 0).toList();
   }
 
   Kept.Summary summary(String group) {

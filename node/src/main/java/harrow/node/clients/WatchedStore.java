@@ -29,6 +29,11 @@ final class WatchedStore implements Store {
   }
 
   @Override
+  public long wallUs() {
+    return store.wallUs();
+  }
+
+  @Override
   public boolean mayHoldRecords() {
     return store.mayHoldRecords();
   }

@@ -145,6 +145,14 @@ final class Database {
     }
   }
 
+  boolean hasRoom() {
+    try {
+      return !exists || open().hasRoom();
+    } catch (IOException | SQLException e) {
+      throw failure(e);
+    }
+  }
+
   boolean isWriting() {
     return open != null && open.isWriting();
   }

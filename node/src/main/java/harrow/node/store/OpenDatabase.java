@@ -30,6 +30,9 @@ final class OpenDatabase implements AutoCloseable {
    */
   private static final long RESERVE_BYTES = 4 << 20;
 
+  /** Twice the largest message with its indexes, since the reserve may grow by as much. */
+  private static final long ROOM_BYTES = 192 << 10;
+
   private static final List<String> SETTINGS =
       List.of(
           // With the lock held, the log needs no shared memory, so a full disk can still be read.
@@ -154,11 +157,18 @@ final class OpenDatabase implements AutoCloseable {
     }
     long before = usedPages;
     usedPages = usedPages();
-    long bytes = pragma("page_count") * PAGE_BYTES;
-    long growth = bytes - files.bytes();
-    if (usedPages > before && growth > 0 && freeBytes() < growth + Math.min(bytes, RESERVE_BYTES)) {
+    long growth = pragma("page_count") * PAGE_BYTES - files.bytes();
+    if (usedPages > before && growth > 0 && !mayGrowBy(growth)) {
       throw new SQLiteException("no room to grow", SQLiteErrorCode.SQLITE_FULL);
     }
+  }
+
+  boolean hasRoom() throws SQLException {
+    return pragma("freelist_count") * PAGE_BYTES >= ROOM_BYTES || mayGrowBy(ROOM_BYTES);
+  }
+
+  private boolean mayGrowBy(long growth) throws SQLException {
+    return freeBytes() >= growth + Math.min(pragma("page_count") * PAGE_BYTES, RESERVE_BYTES);
   }
 
   void commit() throws IOException, SQLException {

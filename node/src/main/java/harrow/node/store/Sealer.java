@@ -20,9 +20,9 @@ final class Sealer {
   private final Aead aead;
   private final Entropy entropy;
 
-  Sealer(Identity identity, Entropy entropy) {
+  /** It erases the secret. */
+  Sealer(Identity identity, Secret device, Entropy entropy) {
     this.entropy = entropy;
-    Secret device = identity.storageSecret();
     secret = device.derive("store", identity.authority().fingerprint().getBytes(UTF_8));
     device.erase();
     Secret key = secret.derive("store cipher");

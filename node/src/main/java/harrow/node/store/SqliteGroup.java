@@ -4,6 +4,7 @@ import static harrow.protocol.station.Agenda.NEVER;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import harrow.crypto.Credential;
+import harrow.protocol.store.FileOrigin;
 import harrow.protocol.store.GroupStorage;
 import harrow.protocol.store.Held;
 import harrow.protocol.store.Item;
@@ -14,6 +15,9 @@ import harrow.protocol.store.RecordKind;
 import harrow.protocol.store.SignedRecord;
 import harrow.protocol.store.Slot;
 import harrow.protocol.wire.Reader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.attribute.FileTime;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -22,6 +26,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -259,14 +264,13 @@ final class SqliteGroup implements GroupStorage {
   }
 
   @Override
-  public void valuesOf(Credential author, Predicate<Held> take) {
-    database.query(
-        "SELECT arrival FROM records " + IN_RANGE + "AND author = ? ORDER BY time_us, position",
-        row -> arrivedAs(row.getLong(1)).stream().allMatch(take),
+  public List<Slot> slotsOf(Credential author, int limit) {
+    return database.list(
+        "SELECT position, rest FROM records WHERE grp = ? AND position >= 0 AND author = ? ORDER BY time_us, position LIMIT ?",
+        row -> new Slot(row.getLong(1), row.getLong(2)),
         group,
-        RecordKind.VALUE.range().from(),
-        RecordKind.VALUE.range().to(),
-        authors.idOf(author));
+        authors.idOf(author),
+        limit);
   }
 
   /** It is empty if the row is damaged. */
@@ -275,16 +279,20 @@ final class SqliteGroup implements GroupStorage {
   }
 
   @Override
-  public void drop(Credential author) {
+  public void drop(Slot slot, Held notice) {
     beforeWriting.run();
-    String theirs = "FROM records WHERE grp = ? AND author = ? AND position >= 0";
+    remove(slot);
+    long author = authors.idOf(notice.author());
+    long bornUs = notice.bornUs() + database.epochUs();
     database.update(
-        "INSERT INTO records SELECT NULL, grp, kind, author, ?, rest, 0, 0, 0, born_us, NULL, sealed "
-            + theirs,
-        Schema.DROPPED,
+        "INSERT INTO records VALUES (NULL, ?, ?, ?, ?, ?, 0, 0, 0, ?, NULL, ?)",
         group,
-        authors.idOf(author));
-    database.update("DELETE " + theirs, group, authors.idOf(author));
+        notice.record().content().kind().code(),
+        author,
+        Schema.DROPPED,
+        slot.rest(),
+        bornUs,
+        sealer.seal(notice.record().encode(), group, slot.rest(), author, bornUs));
   }
 
   @Override
@@ -352,6 +360,23 @@ final class SqliteGroup implements GroupStorage {
   @Override
   public long boot() {
     return database.boot().isEmpty() ? 0 : sealer.idOf("boot", database.boot().getBytes(UTF_8));
+  }
+
+  @Override
+  public FileOrigin origin() {
+    try {
+      Map<String, Object> facts =
+          Files.readAttributes(database.file(), "unix:ino,creationTime,lastModifiedTime");
+      // Where there is no time of birth, Java gives that of the last change.
+      long bornUs =
+          facts.get("creationTime") instanceof FileTime born
+                  && !born.equals(facts.get("lastModifiedTime"))
+              ? born.to(TimeUnit.MICROSECONDS)
+              : 0;
+      return new FileOrigin(facts.get("ino") instanceof Long inode ? inode : 0, bornUs);
+    } catch (IOException _) {
+      return FileOrigin.UNKNOWN;
+    }
   }
 
   @Override

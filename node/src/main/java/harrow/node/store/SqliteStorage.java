@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 /** A node's records in one encrypted SQLite file. One thread uses it. */
 public final class SqliteStorage implements Storage, AutoCloseable {
   final Database database;
+  private final KeyFiles keyFiles;
   private final Sealer sealer;
   private final StoredAuthors authors;
   private final EndedClaims ended;
@@ -23,14 +24,15 @@ public final class SqliteStorage implements Storage, AutoCloseable {
   private boolean hasPurged;
 
   /**
-   * The file is named after the device's key. So a node that is started with other credentials
+   * The file is named after its key. So a node that is started with another device's credentials
    * begins an empty store, and leaves this one as it is.
    */
   public SqliteStorage(
       Path directory, Identity identity, Entropy entropy, MachineTime time, Consumer<String> warn) {
     this.time = time;
     this.warn = warn;
-    sealer = new Sealer(identity, entropy);
+    keyFiles = new KeyFiles(directory, identity);
+    sealer = new Sealer(identity, keyFiles.secret, entropy);
     String name = HexFormat.of().toHexDigits(sealer.idOf("file", new byte[0])) + ".db";
     database = new Database(directory.toAbsolutePath().resolve(name), time, sealer, warn);
     ended = new EndedClaims(database.file());
@@ -82,8 +84,17 @@ public final class SqliteStorage implements Storage, AutoCloseable {
 
   @Override
   public void commit() {
+    boolean writes = database.isWriting();
     database.commit();
     ended.onCommit();
+    if (writes) {
+      keyFiles.save();
+    }
+  }
+
+  @Override
+  public boolean hasRoom() {
+    return database.hasRoom();
   }
 
   /** How long the last commit took that had anything to write. */

@@ -84,6 +84,11 @@ public final class StoreThread implements Store, AutoCloseable {
   }
 
   @Override
+  public long wallUs() {
+    return System.currentTimeMillis() * 1000;
+  }
+
+  @Override
   public boolean mayHoldRecords() {
     return Files.exists(directory);
   }

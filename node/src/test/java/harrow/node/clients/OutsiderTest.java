@@ -132,4 +132,21 @@ class OutsiderTest {
       net.runFor(SECOND);
     }
   }
+
+  @Test
+  void anAuthorThatHasLeftComesBackForASignerThatHasLostItsDisk() {
+    net.cutOff.add(net.bo);
+    net.join(cy);
+    pass(6);
+    keep("order", HOUR_S, "");
+    pass(6);
+    author.leave();
+    pass(6);
+    assertThat(net.ana.stores().getFirst().soleHolder()).isFalse();
+    restart(false);
+    Client reader = net.join(cy);
+    pass(30);
+    assertThat(held()).containsExactly("order");
+    reader.awaitMembers(1);
+  }
 }

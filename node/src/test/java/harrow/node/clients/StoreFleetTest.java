@@ -13,17 +13,19 @@ import harrow.protocol.api.Event;
 import harrow.protocol.api.Payload;
 import harrow.protocol.store.Draft;
 import harrow.protocol.store.PostReader;
-import harrow.testing.OpenBug;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The exchange among whole nodes, over the trees and detours that their engines make. */
 class StoreFleetTest {
@@ -205,16 +207,29 @@ class StoreFleetTest {
     assertThat(author.awaitMembers(1)).isEqualTo(alone);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void sidesThatHaveMetAgreeOnTheTimeEvenIfNobodyHadStoredAnything(int fast) {
+    disk(fast).wallErrorUs = 600 * SECOND;
+    List<Client> clients = join(0, 1, 2);
+    int other = (fast + 1) % 3;
+    goAway(fast, clients.get(other), 2);
+    assertThatALaterStampWins(fast, other);
+  }
+
   @Test
-  @OpenBug(id = "B431", failsWith = "the later stamp")
-  void sidesThatHaveMetAgreeOnTheTimeEvenIfNobodyHadStoredAnything() {
+  void norDoesAClockThatIsSetInTheSplitCount() {
     List<Client> clients = join(0, 1);
-    disk(0).replicas.transact(() -> disk(0).replicas.of(GROUP).onSeen(net.nowUs + 600 * SECOND));
-    pass(15);
     goAway(0, clients.getLast(), 1);
-    long earlierUs = stampUs(0);
+    disk(0).wallErrorUs = 600 * SECOND;
+    pass(1);
+    assertThatALaterStampWins(0, 1);
+  }
+
+  private void assertThatALaterStampWins(int first, int second) {
+    long earlierUs = stampUs(first);
     pass(10);
-    assertThat(stampUs(1)).as("the later stamp").isGreaterThan(earlierUs);
+    assertThat(stampUs(second)).as("the later stamp").isGreaterThan(earlierUs);
   }
 
   private long stampUs(int rank) {
@@ -289,5 +304,48 @@ class StoreFleetTest {
     for (int i = 0; i < seconds; i++) {
       net.runFor(SECOND);
     }
+  }
+
+  @Test
+  void aConsumerThatComesAfterItsDiskHasFailedIsWarnedToo() {
+    Client author = join(0, 1).getLast();
+    disk(0).fault = Fault.FULL;
+    keep(author, "order", DAY_S);
+    pass(3);
+    assertThat(isWarned(consumerAt(nodes.get(0)))).isTrue();
+  }
+
+  @Test
+  void aStoreThatCannotBeReadAtTheStartIsReported() {
+    disk(0).fault = Fault.UNREADABLE;
+    nodes.get(0).useStore(disk(0), net.identities.get("ana").authority(), Entropy.seeded(1));
+    assertThat(isWarned(consumerAt(nodes.get(0)))).isTrue();
+    assertThat(nodes.get(0).stores()).isNotEmpty().allMatch(each -> !each.failure().isEmpty());
+  }
+
+  @Test
+  void aDiskIsCalledFullUntilItHasRoom() {
+    Client author = join(0).getFirst();
+    disk(0).fault = Fault.FULL;
+    keep(author, "order", DAY_S);
+    disk(0).fault = Fault.NEARLY_FULL;
+    pass(10);
+    assertThat(nodes.get(0).stores()).anyMatch(each -> !each.failure().isEmpty());
+    disk(0).fault = Fault.NONE;
+    pass(3);
+    assertThat(nodes.get(0).stores()).allMatch(each -> each.failure().isEmpty());
+  }
+
+  private Client consumerAt(Switchboard node) {
+    Client client =
+        net.new Client(node)
+            .ask(new Request.Join(GROUP, Optional.empty(), false, true, "dispatch", null));
+    pass(5);
+    return client;
+  }
+
+  private static boolean isWarned(Client client) {
+    return client.all(Notice.FromStore.class).stream()
+        .anyMatch(each -> each.notice() instanceof KeptNotice(String _, KeptNotice.Failed _));
   }
 }

@@ -4,6 +4,7 @@ import static harrow.protocol.station.Agenda.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.node.store.Camp.Node;
+import harrow.protocol.api.Belonging;
 import harrow.protocol.api.Priority;
 import harrow.protocol.store.Claims;
 import harrow.protocol.store.LiveRecord;
@@ -13,13 +14,18 @@ import harrow.protocol.store.Will;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** X9: a will never goes over a later connection of its owner. */
 class ClaimsTest {
@@ -79,8 +85,9 @@ class ClaimsTest {
     assertThat(first.values()).isEqualTo(Map.of("truck", "towed"));
   }
 
-  @Test
-  void anOldDiskDoesNotBringBackAWillThatWasDiscarded() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100})
+  void anOldDiskDoesNotBringBackAWillThatWasDiscarded(int daysLater) throws IOException {
     first.kill();
     byte[] backup = Files.readAllBytes(first.file());
     first.start();
@@ -89,6 +96,7 @@ class ClaimsTest {
     camp.settle();
 
     first.kill();
+    camp.nowUs += daysLater * 24L * 3600 * SECOND;
     Files.write(first.file(), backup);
     first.start();
     assertThat(first.replicas.claimsByGroup()).isEqualTo(Map.of(Camp.GROUP, List.of(ID)));
@@ -116,6 +124,27 @@ class ClaimsTest {
     assertThat(List.of(first, second))
         .allMatch(node ->
             node.storage.of(Camp.GROUP).bytes(second.identity.credential(), RecordKind.CLAIM) == 0);
+  }
+
+  @Test
+  void aRestoredDiskAwaitsCompanyAndOneThatWasOnlyKilledDoesNot() throws IOException {
+    first.reboot();
+    assertThat(mayFireAlone()).isTrue();
+    first.kill();
+    Path file = first.file();
+    Files.move(
+        Files.copy(file, file.resolveSibling("backup")), file, StandardCopyOption.REPLACE_EXISTING);
+    first.start();
+    assertThat(mayFireAlone()).isFalse();
+    camp.link(first, second);
+    assertThat(mayFireAlone()).isTrue();
+  }
+
+  private boolean mayFireAlone() {
+    var both = new Belonging(Map.of("first", 0, "second", 0), Set.of(), new TreeMap<>());
+    first.tell(replica -> replica.kept().onBelonging(both));
+    camp.settle();
+    return first.with(replica -> replica.isInStep(false));
   }
 
   private static LiveRecord connect(Node node) {

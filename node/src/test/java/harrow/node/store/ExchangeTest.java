@@ -368,4 +368,9 @@ class ExchangeTest {
     camp.runFor(30 * SECOND);
     assertThat(chain[0].values()).containsOnlyKeys("far", "near");
   }
+
+  @Test
+  void aWatcherThatIsAloneHearsOfNoHungDisk() {
+    assertThat(camp.node("alone").page().failure()).isNull();
+  }
 }

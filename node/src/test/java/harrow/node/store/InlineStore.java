@@ -24,11 +24,13 @@ public final class InlineStore implements Store, AutoCloseable {
     FULL,
     SYNC_FAILS,
     UNREADABLE,
+    NEARLY_FULL,
     NONE
   }
 
   public Fault fault = Fault.NONE;
   public boolean hangs;
+  public long wallErrorUs;
 
   /** It hangs as in a sync, when the work can no longer be cancelled. */
   public boolean answersNothing;
@@ -71,6 +73,11 @@ public final class InlineStore implements Store, AutoCloseable {
     }
 
     @Override
+    public boolean hasRoom() {
+      return fault != Fault.FULL && fault != Fault.NEARLY_FULL;
+    }
+
+    @Override
     public long replacements() {
       return storage.replacements();
     }
@@ -82,7 +89,7 @@ public final class InlineStore implements Store, AutoCloseable {
 
     @Override
     public long wallUs() {
-      return storage.wallUs();
+      return storage.wallUs() + wallErrorUs;
     }
 
     @Override
@@ -102,6 +109,11 @@ public final class InlineStore implements Store, AutoCloseable {
     public void rollBack() {
       storage.rollBack();
     }
+  }
+
+  @Override
+  public long wallUs() {
+    return storage.wallUs() + wallErrorUs;
   }
 
   @Override

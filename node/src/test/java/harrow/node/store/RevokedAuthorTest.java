@@ -8,6 +8,8 @@ import harrow.node.store.Camp.Node;
 import harrow.protocol.api.Priority;
 import harrow.protocol.store.Limits;
 import harrow.protocol.store.Will;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -234,5 +236,27 @@ class RevokedAuthorTest {
     camp.settle();
     assertThat(List.of(hq.values(), convoy.values(), post.values()))
         .containsOnly(Map.of("ford", "closed"));
+  }
+
+  /**
+   * Each transaction goes through the log, so one for all of them would need as much room again.
+   */
+  @Test
+  void itsValuesAreDroppedInBatchesAndCopiedNowhere() throws IOException {
+    Node hq = camp.node("hq");
+    Node thief = camp.node("thief");
+    thief.putMany("k", 100, "x".repeat(50_000));
+    camp.link(hq, thief);
+    camp.settle();
+    hq.reboot();
+    long fileBytes = Files.size(hq.file());
+    revoke(thief, hq);
+    hq.replicas.advance();
+    assertThat(hq.values()).isEmpty();
+    assertThat(hq.storage.of(Camp.GROUP).bytes()).isGreaterThan(4_000_000);
+    camp.settle();
+    assertThat(hq.storage.of(Camp.GROUP).bytes()).isLessThan(20_000);
+    hq.kill();
+    assertThat(Files.size(hq.file())).isEqualTo(fileBytes);
   }
 }

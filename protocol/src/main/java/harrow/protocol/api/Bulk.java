@@ -40,6 +40,14 @@ public interface Bulk {
      * a device they are the members that hold something for it, and are told again with each offer.
      */
     default void onOutsiders(String group, boolean isMember, List<Outsider> outsiders) {}
+
+    /** That peer has been started again, perhaps on an old or empty disk. */
+    default void onRestarted(String device) {}
+
+    /** The machine's wall clock, or 0 if it has none. */
+    default long wallUs() {
+      return 0;
+    }
   }
 
   /** Until there is a listener, all pieces are ignored. */
@@ -49,6 +57,12 @@ public interface Bulk {
    * Reports a group's neighbours until the node leaves it. A piece from a neighbour does so too.
    */
   void open(String group);
+
+  /**
+   * Compares wall clocks with the parent, and has the group opened if they differ. Returns false if
+   * it must be tried again.
+   */
+  boolean checkClock(String group, long wallUs);
 
   /** Names the members that are to be neighbours besides those in an open group's tree. */
   void detour(String group, Set<String> members);

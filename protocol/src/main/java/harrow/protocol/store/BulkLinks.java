@@ -18,6 +18,7 @@ import harrow.protocol.station.Station;
 import harrow.protocol.store.Lanes.Lane;
 import harrow.protocol.store.Piece.Topic;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -75,6 +76,10 @@ public final class BulkLinks implements Service, Bulk {
   /** Those of them to which it does not remember belonging. */
   private final Set<String> forgotten = new HashSet<>();
 
+  /** The run in which each peer last answered. */
+  private final Map<String, Long> runs = new HashMap<>();
+
+  private final ClockChecks clocks = new ClockChecks();
   private @Nullable Listener listener;
 
   public BulkLinks(
@@ -100,6 +105,13 @@ public final class BulkLinks implements Service, Bulk {
       opened.put(name, new Opened(group));
       station.agenda.soon();
     }
+  }
+
+  @Override
+  public boolean checkClock(String name, long wallUs) {
+    return opened.containsKey(name)
+        || !(groups.apply(name) instanceof Group group)
+        || clocks.ask(group, wallUs);
   }
 
   @Override
@@ -143,7 +155,13 @@ public final class BulkLinks implements Service, Bulk {
     if (!(listener instanceof Listener store)) {
       return;
     }
-    if (!(groups.apply(name) instanceof Group group)) {
+    if (Piece.isOf(Topic.CLOCK, piece)) {
+      if (groups.apply(name) != null
+          && store.wallUs() != 0
+          && clocks.onPiece(name, from, Piece.read(piece), store.wallUs())) {
+        open(name);
+      }
+    } else if (!(groups.apply(name) instanceof Group group)) {
       if (Piece.isOf(Topic.OWED, piece) && mayBeOwed(name)) {
         owed.computeIfAbsent(name, _ -> new OutsideLinks(station, allLanes, name))
             .onOwed(from, store);
@@ -213,7 +231,17 @@ public final class BulkLinks implements Service, Bulk {
   }
 
   @Override
+  public void onAnswer(Link link) {
+    if (runs.put(link.name(), link.run()) instanceof Long last
+        && last != link.run()
+        && listener != null) {
+      listener.onRestarted(link.name());
+    }
+  }
+
+  @Override
   public void onReset(Link link) {
+    clocks.onReset(link);
     opened.values().stream()
         .filter(open -> open.lanes.containsKey(link))
         .forEach(open -> open.reviewUs = 0);
@@ -236,6 +264,7 @@ public final class BulkLinks implements Service, Bulk {
 
   @Override
   public void onGroupsChanged() {
+    clocks.forgetIf(name -> groups.apply(name) == null);
     for (Opened open : List.copyOf(opened.values())) {
       if (!open.group.equals(groups.apply(open.group.name()))) {
         opened.remove(open.group.name());

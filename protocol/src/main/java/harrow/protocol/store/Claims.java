@@ -15,6 +15,9 @@ public final class Claims {
   /** Names that nobody claims any more must not fill the store. */
   private static final long LIFETIME_S = 24 * 3600;
 
+  /** The end of a claim with a will must outlast backups, as far as there is room. */
+  private static final long ENDED_LIFETIME_S = 366 * LIFETIME_S;
+
   /** A claim that is still held is renewed this often. */
   public static final long RENEWAL_US = LIFETIME_S * SECOND / 3;
 
@@ -76,7 +79,7 @@ public final class Claims {
     long timeUs = records.timeAfter(replaced);
     Content content = new Content(RecordKind.CLAIM, timeUs, draftOf(name), name, timeUs);
     Stamp stamp = records.write(content, replaced).record().stamp();
-    records.shelf.putNote(NOTE_KIND, id, new Note(name, stamp, will, 0).encode());
+    save(id, new Note(name, stamp, will, 0));
     announce.run();
     return stamp;
   }
@@ -84,7 +87,7 @@ public final class Claims {
   /** Writes a claim again if its note is older, or gone as from a damaged or replaced file. */
   public void restore(long id, String name, Stamp stamp, @Nullable Will will) {
     if (!(note(id) instanceof Note held) || held.stamp.timeUs() < stamp.timeUs()) {
-      records.shelf.putNote(NOTE_KIND, id, new Note(name, stamp, will, 0).encode());
+      save(id, new Note(name, stamp, will, 0));
       renew(id);
     }
   }
@@ -99,7 +102,11 @@ public final class Claims {
   }
 
   private static Draft draftOf(String name) {
-    return new Draft(name, new Payload(new byte[0], false), false, LIFETIME_S);
+    return draftOf(name, LIFETIME_S);
+  }
+
+  private static Draft draftOf(String name, long lifetimeS) {
+    return new Draft(name, new Payload(new byte[0], false), false, lifetimeS);
   }
 
   /** A value's content, which names the claim if there is one of that id. */
@@ -146,7 +153,7 @@ public final class Claims {
     }
     if (note.firedUs == 0) {
       records.merge(fired);
-      records.shelf.putNote(NOTE_KIND, id, new Note(note.name, note.stamp, will, timeUs).encode());
+      save(id, new Note(note.name, note.stamp, will, timeUs));
     } else if (held != null) {
       fired = held.record().stamp().equals(fired.record().stamp()) ? held : fired;
     }
@@ -165,10 +172,41 @@ public final class Claims {
       long endUs = note.stamp.timeUs() + 1;
       records.merge(
           records.sign(
-              new Content(RecordKind.CLAIM, timeUs, draftOf(note.name), note.name, endUs)));
+              new Content(
+                  RecordKind.CLAIM,
+                  timeUs,
+                  draftOf(note.name, records.hasRoomForClaims() ? ENDED_LIFETIME_S : LIFETIME_S),
+                  note.name,
+                  endUs)));
       announce.run();
     }
     records.shelf.removeNote(NOTE_KIND, id);
+  }
+
+  private void save(long id, Note note) {
+    FileOrigin origin = records.shelf.origin();
+    records.shelf.putNote(
+        NOTE_KIND,
+        id,
+        new Writer(256).raw(note.encode()).id(origin.inode()).id(origin.bornUs()).toBytes());
+  }
+
+  /**
+   * Whether some will was saved in another file than this, where it may have been discarded since.
+   */
+  boolean areCopied() {
+    FileOrigin origin = records.shelf.origin();
+    for (long id : ids()) {
+      if (records.shelf.note(NOTE_KIND, id) instanceof byte[] bytes) {
+        Reader in = new Reader(bytes);
+        if (Note.read(in).will != null
+            && in.remaining() > 0
+            && new FileOrigin(in.id(), in.id()).differsFrom(origin)) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private long justAfter(Note note, @Nullable Held replaced) {

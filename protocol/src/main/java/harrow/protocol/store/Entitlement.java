@@ -84,7 +84,15 @@ final class Entitlement {
   /** Whether the list has that device, or an earlier credential of its name that still stands. */
   boolean lists(Digest id, String name, int generation) {
     int listed = listed(id, name).generation;
-    return listed >= 0 && generation >= listed && !records.authors.isRevoked(name, listed);
+    return listed >= 0 && generation >= listed && !records.successors.isLost(name, listed);
+  }
+
+  /**
+   * Whether the list was owed to an earlier device of that name, which has been revoked as lost.
+   */
+  boolean wasOwedToLost(Digest id, String name) {
+    Listed was = listed(id, name);
+    return was.generation >= 0 && !was.isVisitor && records.successors.isLost(name, was.generation);
   }
 
   private Listed listed(Digest id, String name) {
@@ -106,7 +114,7 @@ final class Entitlement {
     }
     return feed.extent.addendum.entries().get(name) instanceof Addendum.Entry added
             && generation >= added.generation()
-            && !records.authors.isRevoked(name, added.generation())
+            && !records.successors.isLost(name, added.generation())
         ? added.fromSeq()
         : NONE;
   }
@@ -139,6 +147,6 @@ final class Entitlement {
   boolean isOwed(Recipients list, String name) {
     return !belonging().left().contains(name)
         && !list.isVisitor(name)
-        && !records.authors.isRevoked(name, list.generationOf(name));
+        && !records.successors.isLost(name, list.generationOf(name));
   }
 }

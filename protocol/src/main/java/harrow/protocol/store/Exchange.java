@@ -258,7 +258,9 @@ final class Exchange {
 
   /** Whether all that this node lacks is what lies on other members' disks that hang. */
   boolean awaitsOnlyHungDisks() {
-    return gathered != Gathered.RECORDS && gatheredHere(true) == Gathered.RECORDS;
+    return gathered != Gathered.RECORDS
+        && gatheredHere(false) != Gathered.RECORDS
+        && gatheredHere(true) == Gathered.RECORDS;
   }
 
   boolean hasPulledAll() {

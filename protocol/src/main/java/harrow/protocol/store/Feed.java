@@ -83,6 +83,9 @@ final class Feed {
   /** Whether {@link #unshared} has been in doubt in this run, as after a recipient has left. */
   boolean mayLackHolders;
 
+  /** The devices that have been started again since their receipts. It is not saved. */
+  final Set<String> doubted = new HashSet<>();
+
   /** Whether this run has written the second copy of its header. */
   boolean isHeaderCopied;
 

@@ -2,6 +2,7 @@ package harrow.protocol.store;
 
 import static harrow.protocol.station.Agenda.SECOND;
 
+import harrow.crypto.Credential;
 import harrow.protocol.kept.Addendum;
 import harrow.protocol.kept.Digest;
 import harrow.protocol.kept.FeedHeader;
@@ -93,6 +94,9 @@ final class FeedReply {
         && expiredSeq <= theirs.expiredSeq()
         && !theirs.dormant()) {
       return true;
+    }
+    if (posts.records.successors.of(feed.author) instanceof Credential successor) {
+      var _ = reply.indexOf(successor);
     }
     Writer state = new Writer(32).u8(Reply.FEED);
     feed.id.write(state);

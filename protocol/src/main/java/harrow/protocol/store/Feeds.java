@@ -207,7 +207,7 @@ final class Feeds {
 
   /** A thief could backdate a message, so a revoked author's go no further. */
   boolean isVoid(Feed feed) {
-    return records.authors.isRevoked(feed.author);
+    return records.successors.isVoid(feed.author);
   }
 
   /** A void feed is offered without its messages, so that those who lack them get a gap. */

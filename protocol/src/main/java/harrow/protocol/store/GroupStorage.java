@@ -44,11 +44,11 @@ public interface GroupStorage {
   /** The authors that have records here. */
   List<Credential> authors();
 
-  /** Offers an author's values and clearings, oldest first, until {@code take} returns false. */
-  void valuesOf(Credential author, Predicate<Held> take);
+  /** Where an author's oldest records are. */
+  List<Slot> slotsOf(Credential author, int limit);
 
-  /** Removes an author's records. Until the node restarts, each is an arrival that says so. */
-  void drop(Credential author);
+  /** Empties a slot. Until the node restarts, that record is an arrival that says so. */
+  void drop(Slot slot, Held notice);
 
   /** The earliest {@link Held#dueUs}. */
   long nextDueUs();
@@ -66,6 +66,11 @@ public interface GroupStorage {
 
   /** The machine's uptime when {@link Storage#nowUs} was 0. */
   long startedUs();
+
+  /** Tells the file that holds the store from any copy of it. */
+  default FileOrigin origin() {
+    return FileOrigin.UNKNOWN;
+  }
 
   /** The ids of the notes of one kind. A note is private to this node, and is never exchanged. */
   List<Long> notes(int kind);

@@ -15,6 +15,7 @@ import harrow.protocol.kept.Recipients;
 import harrow.protocol.wire.MalformedException;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.SequencedCollection;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -192,6 +193,10 @@ public final class Kept {
     boolean differs = !latest.generations().equals(belonging.generations());
     boolean othersLeft = !latest.left().equals(belonging.left());
     belonging = latest;
+    latest.present().values().stream()
+        .map(Belonging.Present::credential)
+        .filter(Objects::nonNull)
+        .forEach(records.successors::learn);
     isEverybodyHere = latest.present().keySet().containsAll(latest.generations().keySet());
     if (othersLeft) {
       onHoldersLost();
@@ -201,6 +206,24 @@ public final class Kept {
       changed = true;
       exchange.announce();
     }
+  }
+
+  /** What that device has signed for does not count as on another disk until it signs again. */
+  public void onRestarted(String device) {
+    posts()
+        .feeds
+        .of(context.identity().name())
+        .forEach(feed -> {
+          feed.doubted.add(device);
+          feed.mayLackHolders = true;
+        });
+    owesReview = true;
+  }
+
+  /** Whether any other device is known to belong. */
+  boolean hasFellows() {
+    return belonging.generations().keySet().stream()
+        .anyMatch(name -> !name.equals(context.identity().name()));
   }
 
   /** Some devices have left, or have been revoked. */
@@ -365,6 +388,7 @@ public final class Kept {
     if (posts.feeds.all().isEmpty()) {
       return nextUs;
     }
+    records.revocations.note();
     nextUs = Math.min(nextUs, Math.min(posts.advance(), receipts().advance()));
     if (posts.takeNews()) {
       exchange.announce();

@@ -43,10 +43,17 @@ final class KnownRevocations {
         : NEVER;
   }
 
+  /** Whether it has ever known of that very revocation, which a wider one may have replaced. */
+  boolean hasKnown(String device, int generation) {
+    return records.shelf.note(NoteKinds.REVOCATION, idOf(device, generation)) != null;
+  }
+
   private long idOf(String device) {
-    return records
-        .slotOf(RecordKind.CLAIM, device + "/" + records.authors.revoked().get(device))
-        .rest();
+    return idOf(device, records.authors.revoked().getOrDefault(device, -1));
+  }
+
+  private long idOf(String device, int generation) {
+    return records.slotOf(RecordKind.CLAIM, device + "/" + generation).rest();
   }
 
   void onRollback() {

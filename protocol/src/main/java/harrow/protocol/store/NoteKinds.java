@@ -15,6 +15,7 @@ public final class NoteKinds {
   static final int OVERWRITTEN = 14;
   static final int OWN_VALUE = 15;
   static final int EXPIRED_KEY = 16;
+  static final int SUCCESSOR = 17;
 
   // What readers have had.
   static final int CONSUMER = 10;

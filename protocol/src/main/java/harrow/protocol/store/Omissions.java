@@ -96,7 +96,7 @@ final class Omissions {
   private void judge(Feed feed) {
     open.remove(feed);
     if (feed.equals(posts.feeds.find(feed.key()))) {
-      if (isMissed(feed)) {
+      if (isMissed(feed) || posts.feeds.entitlement.wasOwedToLost(feed.header.recipients(), self)) {
         feed.onLost(posts.arrivals.next(true), true);
         feed.extent.ownFromSeq = 0;
       }

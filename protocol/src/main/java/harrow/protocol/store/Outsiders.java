@@ -111,7 +111,7 @@ final class Outsiders {
     return switch (topic) {
       case RECEIPT, ASK, FILE_ASK -> gives;
       case OWED, REPLY, FILE_REPLY -> !gives;
-      case OFFER, DETOUR, POLL, ANSWER, HUNG, PARTED, TUNNEL -> false;
+      case OFFER, DETOUR, POLL, ANSWER, HUNG, PARTED, TUNNEL, CLOCK -> false;
     };
   }
 

@@ -196,7 +196,7 @@ final class Partner {
         hungAmong = new Reader(piece.bytes()).list(Offer.MAX_DETOURS, Contact::readName);
         hungUntilUs = records.nowUs() + HungDisk.LEASE_US;
       }
-      case PARTED, TUNNEL -> {}
+      case PARTED, TUNNEL, CLOCK -> {}
       case RECEIPT -> {
         if (isOfPresentSession(new Reader(piece.bytes()).number())
             && piece.serial() == sentSerial) {

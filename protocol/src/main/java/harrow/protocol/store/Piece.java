@@ -33,7 +33,9 @@ record Piece(Topic topic, long serial, int index, boolean last, byte[] bytes) {
     /** It belongs to {@link Tunnels}, and has a form of its own. */
     TUNNEL,
     /** An offer to a device that belongs, and is not in the group (H10). */
-    OWED;
+    OWED,
+    /** A wall clock, in a group that has no exchange. Only {@link ClockChecks} heeds it. */
+    CLOCK;
 
     @SuppressWarnings("EnumOrdinal")
     int code() {

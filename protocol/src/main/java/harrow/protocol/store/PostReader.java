@@ -192,7 +192,7 @@ public final class PostReader {
             new Message(
                 feed.idOf(row.seq()),
                 held.post(),
-                !posts.records.authors.isRevoked(feed.author),
+                !posts.records.successors.isVoid(feed.author),
                 allLate || held.late(),
                 held.receivedUs(),
                 held.likelyLeftUs(posts.records),

@@ -119,7 +119,7 @@ final class Posts {
       return true;
     }
     if (post.seq() < firstToHold(feed)
-        || records.authors.isRevoked(feed.author)
+        || records.successors.isVoid(feed.author)
         || (isOwn(feed) && provisional.areBehind())) {
       return false;
     }

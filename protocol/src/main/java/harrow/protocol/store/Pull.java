@@ -261,7 +261,10 @@ final class Pull {
     require(isAsking(), "more answers than queries");
     Query query = asked.firstEntry().getValue();
     switch (in.u8()) {
-      case Reply.AUTHOR -> authors.add(records.authors.check(in.raw(in.remaining())));
+      case Reply.AUTHOR -> {
+        authors.add(records.authors.check(in.raw(in.remaining())));
+        records.successors.learn(authors.getLast());
+      }
       case Reply.RECORD -> onRecord(query, in);
       case Reply.RECIPIENTS -> intake.onRecipients(in);
       case Reply.HEADER ->
@@ -300,7 +303,9 @@ final class Pull {
     require(query instanceof Query.Fetch && query.range().contains(position), "not asked for");
     progressed |= position >= resumeAt;
     resumeAt = Math.max(resumeAt, position + 1);
-    if (records.authors.vouchFor(author, records.group, record)) {
+    if (author.grants(records.group)
+        && !records.successors.isVoid(author)
+        && record.isSignedBy(author, records.group)) {
       noteGain(records.merge(new Held(record, author, bornUs)));
       if (Keys.isTombstone(record.content())) {
         kept.posts().onFetchedTombstone(author);

@@ -129,9 +129,13 @@ public final class Receipts {
       return feed.had;
     }
     return signed.of(feed).get(device) instanceof Signed(int generation, Spans stored)
-            && !posts.records.authors.isRevoked(device, generation)
+            && !posts.records.successors.isLost(device, generation)
         ? stored
         : new Spans();
+  }
+
+  private Spans heldBy(Feed feed, String device) {
+    return feed.doubted.contains(device) ? new Spans() : storedBy(feed, device);
   }
 
   /** Works out afresh which of this node's messages no device that still belongs has signed for. */
@@ -150,7 +154,7 @@ public final class Receipts {
         feed.mayLackHolders = true;
         feed.unshared.remove(1, Spans.MAX_SEQ);
         feed.unshared.addAll(others.isEmpty() ? new Spans() : posts.rows.numbersIn(feed.key()));
-        others.forEach(name -> feed.unshared.removeAll(storedBy(feed, name)));
+        others.forEach(name -> feed.unshared.removeAll(heldBy(feed, name)));
       }
     }
   }
@@ -162,6 +166,9 @@ public final class Receipts {
         && entitlement.admits(feed, receipt.device())
         && entitlement.belonging().credentialOf(receipt.device()) instanceof Credential device
         && receipt.isSignedBy(device, id)) {
+      if (feed.doubted.remove(device.name())) {
+        signed.of(feed).remove(device.name());
+      }
       if (signed.add(feed, device.name(), device.generation(), receipt.stored())) {
         if (entitlement.belonging().generations().containsKey(device.name())) {
           feed.unshared.removeAll(receipt.stored());
@@ -258,7 +265,7 @@ public final class Receipts {
             return false;
           }
           Spans lacking = wanted.copy();
-          lacking.removeAll(storedBy(feed, member));
+          lacking.removeAll(heldBy(feed, member));
           return !lacking.isEmpty();
         });
   }

@@ -2,8 +2,10 @@ package harrow.protocol.store;
 
 import harrow.crypto.Credential;
 import harrow.crypto.Identity;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** One group's records, and the rules for what may enter and what must go (X2, X3, X8). */
@@ -14,6 +16,9 @@ final class Records {
   /** A key that has a value can always be cleared, if the clearing's payload is no longer. */
   private static final int SMALL_CLEARING_BYTES = 256;
 
+  /** Finding them takes a sort of all, so they are read this many at a time. */
+  private static final int MAX_VOID_SLOTS = 32 << 10;
+
   final String group;
   final GroupStorage shelf;
   final Authors authors;
@@ -21,6 +26,7 @@ final class Records {
   final SavedClock savedClock;
   final KnownRevocations revocations = new KnownRevocations(this);
 
+  final Successors successors = new Successors(this);
   final Overwritten overwritten;
   private final RevokedValues revoked;
   private final Replicas.Context context;
@@ -31,7 +37,7 @@ final class Records {
   boolean refusesValues;
 
   private boolean changed;
-  private boolean dropped;
+  private final Queue<Slot> voidSlots = new ArrayDeque<>();
   private boolean warned;
   private boolean cleared;
   private @Nullable String overflow;
@@ -76,7 +82,7 @@ final class Records {
 
   /** Whether that is a credential of this very device. */
   boolean hasOwnKey(Credential author) {
-    return author.name().equals(self().name()) && Arrays.equals(author.dhKey(), self().dhKey());
+    return author.hasKeysOf(self());
   }
 
   Slot slotOf(RecordKind kind, String key) {
@@ -93,17 +99,17 @@ final class Records {
 
   /** The same for a reader, which must not write. */
   @Nullable Held peek(RecordKind kind, String key) {
-    return shelf.get(slotOf(kind, key)) instanceof Held held && !authors.isRevoked(held.author())
+    return shelf.get(slotOf(kind, key)) instanceof Held held && !successors.isVoid(held.author())
         ? held
         : null;
   }
 
   private @Nullable Held get(Slot slot) {
     Held held = shelf.get(slot);
-    if (held == null || !authors.isRevoked(held.author())) {
+    if (held == null || !successors.isVoid(held.author())) {
       return held;
     }
-    drop(held.author());
+    drop(slot, held);
     return shelf.get(slot);
   }
 
@@ -148,7 +154,7 @@ final class Records {
   /** Stores a record if it beats what its slot holds, and returns whether it did. */
   boolean merge(Held offered) {
     boolean expired = offered.dueUs() <= nowUs() || offered.record().erased();
-    if (authors.isRevoked(offered.author()) || (expired && isDeletedAtExpiry(offered))) {
+    if (successors.isVoid(offered.author()) || (expired && isDeletedAtExpiry(offered))) {
       return false;
     }
     Held held = expired ? erased(offered) : offered;
@@ -223,6 +229,15 @@ final class Records {
         : null;
   }
 
+  /**
+   * Whether this node's claims take under a sixteenth of their share, and the store is not half
+   * full.
+   */
+  boolean hasRoomForClaims() {
+    return shelf.bytes(self(), RecordKind.CLAIM) < context.limits().authorBytes() / 16
+        && shelf.bytes() < context.limits().groupBytes() / 2;
+  }
+
   /** Erases or deletes some of what has expired, and returns when more will have. */
   long expire() {
     for (Held held :
@@ -245,21 +260,39 @@ final class Records {
     return new Held(held.record().erase(), held.author(), held.bornUs());
   }
 
-  /** Removes revoked authors' records, and returns whether any have gone since the last call. */
+  /** Removes a batch of revoked authors' records, and returns whether there was any. */
   boolean dropRevoked() {
-    shelf.authors().stream().filter(authors::isRevoked).forEach(this::drop);
-    boolean any = dropped;
-    dropped = false;
-    return any;
+    if (voidSlots.isEmpty()) {
+      shelf.authors().stream()
+          .filter(successors::isVoid)
+          .flatMap(author -> shelf.slotsOf(author, MAX_VOID_SLOTS).stream())
+          .limit(MAX_VOID_SLOTS)
+          .forEach(voidSlots::add);
+    }
+    int rows = 0;
+    for (int bytes = 0;
+        rows < Posts.BATCH_ROWS
+            && bytes < Posts.BATCH_BYTES
+            && voidSlots.poll() instanceof Slot slot;
+        rows++) {
+      if (shelf.get(slot) instanceof Held held && successors.isVoid(held.author())) {
+        drop(slot, held);
+        bytes += held.record().weight();
+      }
+    }
+    return rows > 0;
   }
 
-  /** X1: its keys are cleared, since a member that was away may hold what it had replaced. */
-  private void drop(Credential author) {
-    List<Held> clearings = authors.isRevoked(self()) ? List.of() : revoked.clearingsFor(author);
-    shelf.drop(author);
-    clearings.forEach(this::merge);
+  /** X1: its key is cleared, since a member that was away may hold what it had replaced. */
+  private void drop(Slot slot, Held held) {
     changed = true;
-    dropped = true;
+    shelf.drop(slot, new Held(held.record().withoutPayload(), held.author(), held.bornUs()));
+    if (!isDeletedAtExpiry(held)
+        && !authors.isRevoked(self())
+        && revoked.clearingFor(slot, held) instanceof Held clearing) {
+      cleared = true;
+      merge(clearing);
+    }
   }
 
   /** One for each kind, by its code. */

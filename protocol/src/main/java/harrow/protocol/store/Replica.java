@@ -54,6 +54,7 @@ public final class Replica {
   private Gathered reported = Gathered.NOTHING;
   private boolean reportedOthersClocks;
   private boolean mayHoldRevoked = true;
+  private boolean hasDropped;
 
   /** It stands from a failed transaction until all that the neighbours hold has been saved. */
   private @Nullable String failure;
@@ -93,7 +94,6 @@ public final class Replica {
    * @param claim the id of the claim on whose behalf it is put, or 0
    */
   public LiveRecord put(Draft draft, long claim) {
-    dropRevoked();
     records.revocations.note();
     Held replaced = records.get(RecordKind.VALUE, draft.key());
     Content content = claims.contentFor(claim, records.timeAfter(replaced), draft);
@@ -120,9 +120,13 @@ public final class Replica {
     return again.toLive(records.nowUs());
   }
 
-  /** Whether this node has all that its present neighbours offered, and has any if it must. */
+  /**
+   * Whether this node has all that its present neighbours offered, and has any if it must. A
+   * restored disk must, before it fires a will (X9).
+   */
   public boolean isInStep(boolean needsCompany) {
-    return (failure != null || exchange.isInStep()) && (!needsCompany || exchange.hasCompany());
+    return (failure != null || exchange.isInStep())
+        && (exchange.hasCompany() || !(needsCompany || (kept.hasFellows() && claims.areCopied())));
   }
 
   boolean awaitsExpiry() {
@@ -139,7 +143,7 @@ public final class Replica {
     if (records.refusesValues) {
       return;
     }
-    dropRevoked();
+    
     Credential author = records.authors.check(live.credential());
     records.merge(
         new Held(live.record(), author, records.nowUs() - records.waitedUs() - live.ageMs() * MS));
@@ -151,7 +155,13 @@ public final class Replica {
    */
   public void refuseValues(boolean on) {
     records.refusesValues = on;
-    exchange.onLoss();
+    exchange.onLoss(); }
+
+  /** The wall clock has just been set by so much, and had served as the group's until then. */
+  public void afterWallClockStep(long stepUs) {
+    if (!records.savedClock.isOnDisk() && !exchange.hasOffers()) {
+      records.clock.resume(records.wallUs() - stepUs);
+    }
   }
 
   /** Some live records were not passed to {@link #onLive}. */
@@ -207,7 +217,7 @@ public final class Replica {
             Held held = arrival.held();
             long nowUs = records.nowUs();
             SignedRecord record = held.dueUs() <= nowUs ? held.record().erase() : held.record();
-            boolean dropped = arrival.dropped() || records.authors.isRevoked(held.author());
+            boolean dropped = arrival.dropped() || records.successors.isVoid(held.author());
             values.add(new Value(record, held.author().name(), held.ageMs(nowUs), dropped));
             end = arrival.number();
             bytes += record.weight();
@@ -235,13 +245,20 @@ public final class Replica {
     mayHoldRevoked = true;
   }
 
-  private void dropRevoked() {
-    if (mayHoldRevoked && records.dropRevoked()) {
-      // A neighbour may hold a record that lost to one of them, or for which there was no room.
+  /** Returns whether more may be left. Clearings take room, so a full disk expires things first. */
+  private boolean dropRevoked() {
+    if (!mayHoldRevoked || (failure != null && !context.storage().hasRoom())) {
+      return false;
+    }
+    mayHoldRevoked = records.dropRevoked();
+    if (hasDropped
+        && !mayHoldRevoked) { // A neighbour may hold a record that lost to one of them, or for
+      // which there was no room.
       exchange.fetchAgain();
       exchange.announce();
     }
-    mayHoldRevoked = false;
+    hasDropped = mayHoldRevoked;
+    return mayHoldRevoked;
   }
 
   /** Does what is due, and returns when more will be. */
@@ -251,7 +268,7 @@ public final class Replica {
       return Math.min(restUntilUs, exchange.advance(true, false));
     }
     records.savedClock.load();
-    dropRevoked();
+    boolean isDropping = dropRevoked();
     long expiryUs = records.shelf.nextDueUs();
     if (nowUs >= Math.max(expiryUs, sweepUs)) {
       expiryUs = records.expire();
@@ -261,8 +278,8 @@ public final class Replica {
         Math.min(exchange.advance(failure != null || records.refusesValues, true), kept.advance());
     if (failure != null
         && (exchange.isMember() ? exchange.hasPulledAll() : kept.outsiders.hasPulledAll())) {
-      recovered = true;
-      nextUs = nowUs;
+      recovered = context.storage().hasRoom();
+      nextUs = recovered ? nowUs : Math.min(nextUs, nowUs + FIRST_REST_US);
     }
     if (records.takeCleared()) {
       exchange.announce();
@@ -270,12 +287,13 @@ public final class Replica {
     }
     nextUs = Math.min(nextUs, reviewOverflow(nowUs));
     nextUs = Math.min(nextUs, records.overwritten.sweep());
+    records.successors.save();
     nextUs = Math.min(nextUs, records.savedClock.saveAnyJump());
     if (records.shelf.removeDamaged()) {
       exchange.onDamage();
       nextUs = nowUs;
     }
-    return Math.min(nextUs, Math.max(expiryUs, sweepUs));
+    return isDropping ? nowUs : Math.min(nextUs, Math.max(expiryUs, sweepUs));
   }
 
   /** Returns when to look again. */

@@ -117,7 +117,7 @@ final class Reply {
     // The asker goes on after the last position that it got, so a reply never ends within one.
     full = message.size() >= maxBytes && item.position() != lastPosition;
     if (full
-        || records.authors.isRevoked(held.author())
+        || records.successors.isVoid(held.author())
         || (isForOutsider && !Keys.isTombstone(held.record().content()))) {
       return !full;
     }
@@ -147,6 +147,9 @@ final class Reply {
   /** Gives the author's credential unless this reply has, and returns its place among them. */
   int indexOf(Credential author) {
     if (!authors.containsKey(author)) {
+      if (records.successors.of(author) instanceof Credential successor) {
+        var _ = indexOf(successor);
+      }
       authors.put(author, authors.size());
       part(new Writer(256).u8(AUTHOR).raw(author.encode()));
     }

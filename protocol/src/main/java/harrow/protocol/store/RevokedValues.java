@@ -6,8 +6,8 @@ import harrow.crypto.Credential;
 import harrow.protocol.api.Payload;
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * after the revocation stands again. An earlier one may have been rightly replaced before the
  * device was lost, so its key is cleared, and the clearing carries it.
  */
-record RevokedValues(Records records, Limits limits) {
+final class RevokedValues {
   /**
    * The clearings for one revoked author weigh at most this fraction of a share. They are kept for
    * good, so a thief that had invented keys would otherwise use up every honest member's room. Each
@@ -25,32 +25,30 @@ record RevokedValues(Records records, Limits limits) {
 
   private static final Payload NOTHING = new Payload(new byte[0], true);
 
-  List<Held> clearingsFor(Credential author) {
+  private final Records records;
+  private final Limits limits;
+  private final Map<Credential, Long> clearedBytes = new HashMap<>();
+
+  RevokedValues(Records records, Limits limits) {
+    this.records = records;
+    this.limits = limits;
+  }
+
+  /** What is to take a void value's place, unless a note will do. */
+  @Nullable Held clearingFor(Slot slot, Held held) {
+    Credential author = held.author();
     records.savedClock.load();
-    List<Held> clearings = new ArrayList<>();
-    long[] roomBytes = {limits.authorBytes() / SHARE_DIVISOR};
-    records.shelf.valuesOf(
-        author,
-        held -> {
-          Slot slot = records.slotOf(held.record());
-          if (records.hasOwnKey(author)) {
-            // This very device has been issued again, as at the end of its deputy.
-            records.overwritten.add(slot, held);
-          }
-          long timeUs = clearingTimeUs(held.record());
-          boolean hidesOwn = records.overwritten.own(slot) != null;
-          if (roomBytes[0] >= 0 || hidesOwn) {
-            Held clearing = clearing(held.record(), timeUs, author.name());
-            roomBytes[0] -= clearing.record().weight();
-            if (roomBytes[0] >= 0 || hidesOwn) {
-              return clearings.add(clearing);
-            }
-          }
-          byte[] floor = new Writer(32).id(timeUs).text(author.name()).toBytes();
-          records.shelf.putNote(NoteKinds.FLOOR, slot.rest(), floor);
-          return true;
-        });
-    return clearings;
+
+    long timeUs = clearingTimeUs(held.record());
+    if (clearedBytes.getOrDefault(author, 0L) < limits.authorBytes() / SHARE_DIVISOR
+        || records.overwritten.own(slot) != null) {
+      Held clearing = clearing(held.record(), timeUs, author.name());
+      clearedBytes.merge(author, (long) clearing.record().weight(), Long::sum);
+      return clearing;
+    }
+    records.shelf.putNote(
+        NoteKinds.FLOOR, slot.rest(), new Writer(32).id(timeUs).text(author.name()).toBytes());
+    return null;
   }
 
   /** The clearing for a key that has only a note, if that record is older than the note. */
@@ -104,6 +102,7 @@ record RevokedValues(Records records, Limits limits) {
     boolean stands =
         top.isRestored()
             || putUs > top.voidUs()
+            // The clearing's author did not know that this device has outlasted its deputy.
             || (putUs == top.voidUs() && top.device().equals(own.author().name()))
             || records.revocations.knownSinceUs(top.device()) < putUs;
     Draft was = own.record().draft();

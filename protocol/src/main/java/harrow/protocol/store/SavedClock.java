@@ -27,7 +27,7 @@ final class SavedClock {
 
   private boolean isLoaded;
 
-  /** A group that has stored nothing gets no file for its clock's sake. */
+  /** A group that has stored nothing gets no file while the wall clock will do. */
   private boolean isOnDisk;
 
   private boolean isSaved;
@@ -114,9 +114,14 @@ final class SavedClock {
     }
   }
 
+  boolean isOnDisk() {
+    load();
+    return isOnDisk;
+  }
+
   /** Returns when to look again. */
   long saveAnyJump() {
-    if (isOnDisk && hasJumped()) {
+    if ((isOnDisk || Math.abs(clock.nowUs() - storage.wallUs()) > AGREEMENT_US) && hasJumped()) {
       save();
     }
     return isOnDisk ? storage.nowUs() + LOOK_US : NEVER;

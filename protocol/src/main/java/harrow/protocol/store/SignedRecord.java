@@ -55,6 +55,11 @@ public record SignedRecord(Content content, boolean erased, byte[] signature, St
     return Arrays.equals(ours.toBytes(), theirs.toBytes());
   }
 
+  /** It still has its key and its stamp, but proves nothing. */
+  SignedRecord withoutPayload() {
+    return new SignedRecord(content.withBytes(new byte[0]), false, signature, stamp);
+  }
+
   SignedRecord erase() {
     return erased ? this : new SignedRecord(hashed(content), true, signature, stamp);
   }

@@ -26,6 +26,11 @@ public interface Storage {
     return 0;
   }
 
+  /** Whether the largest message would fit. */
+  default boolean hasRoom() {
+    return true;
+  }
+
   /** Makes all changes since the last commit durable, or throws. */
   void commit();
 

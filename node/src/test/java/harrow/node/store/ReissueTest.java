@@ -1,0 +1,105 @@
+package harrow.node.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.crypto.CertificateAuthority;
+import harrow.crypto.Entropy;
+import harrow.crypto.Revocation;
+import harrow.node.store.Camp.Node;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A device that is issued again loses nothing, unless it was revoked as lost. */
+class ReissueTest extends KeptCamp {
+  private static final List<String> GRANTS = List.of(Camp.GROUP);
+
+  @Test
+  void oneThatOutlastsItsDeputyGetsWhatItWasOwed() {
+    var deputy = camp.ca.appoint(List.of("bo"), GRANTS, camp.entropy);
+    var id = send(ana, "order").id("ana");
+    bo.kill();
+    Node again = camp.node("bo");
+    end(deputy, ana, again, cy);
+    assertThat(tally(ana, id).waiting()).contains("bo");
+    meet(List.of(ana, again, cy), List.of());
+    camp.link(again, ana, cy);
+    camp.settle();
+    assertThat(told(again)).containsExactly("order");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLostOnesReplacementGetsOnlyAGap(boolean deputyEnds) {
+    var deputy = camp.ca.appoint(List.of("bo"), GRANTS, camp.entropy);
+    send(ana, "order");
+    bo.kill();
+    Node again = camp.node("bo");
+    announce(deputy.revoke("bo"), ana, again, cy);
+    camp.link(ana, cy);
+    camp.settle();
+    meet(List.of(ana, again, cy), List.of());
+    camp.link(again, ana);
+    camp.settle();
+    if (deputyEnds) {
+      end(deputy, ana, again, cy);
+      camp.link(again, cy);
+      camp.settle();
+    }
+    assertThat(told(again)).containsExactly("gap [ana]");
+  }
+
+  @Test
+  void whatItSignedUnderItsDeputyStandsIfItKeepsItsKey() {
+    Node di = camp.node(camp.ca.issue("di", GRANTS, Entropy.seeded(7)), 0);
+    var deputy = camp.ca.appoint(List.of("di"), GRANTS, camp.entropy);
+    meet(List.of(ana, bo, cy, di), List.of());
+    di.put("ford", "closed");
+    send(di, "order");
+    camp.link(di, ana);
+    camp.settle();
+    di.kill();
+    Node again = camp.node(camp.ca.issue("di", GRANTS, Entropy.seeded(7)), 0);
+    meet(List.of(ana, again), List.of());
+    end(deputy, ana);
+    camp.settle();
+    again.kill();
+    ana.reboot();
+    end(deputy, ana, bo, cy);
+    meet(List.of(ana, bo, cy), List.of());
+    camp.link(ana, bo, cy);
+    camp.settle();
+    assertThat(told(cy)).containsExactly("order");
+    assertThat(cy.values()).containsEntry("ford", "closed");
+  }
+
+  @Test
+  void aNewKeyOpensTheStoreUnlessItsNameWasRevoked() {
+    Node first = issueDi();
+    first.put("ford", "closed");
+    first.kill();
+    Node second = issueDi();
+    assertThat(second.identity.credential().hasKeysOf(first.identity.credential())).isFalse();
+    assertThat(second.values()).containsEntry("ford", "closed");
+    second.kill();
+    var _ = camp.ca.revoke("di");
+    assertThat(issueDi().values()).isEmpty();
+  }
+
+  private Node issueDi() {
+    return camp.node(camp.ca.issueInLine("di", GRANTS, camp.entropy), 0);
+  }
+
+  private void end(CertificateAuthority deputy, Node... informed) {
+    announce(camp.ca.revoke(deputy.warrants().getFirst()), informed);
+  }
+
+  private static void announce(Revocation revocation, Node... informed) {
+    for (Node node : informed) {
+      node.replicas.transact(
+          () -> node.replicas.revoke(Map.of(revocation.name(), revocation.generation())));
+    }
+  }
+}

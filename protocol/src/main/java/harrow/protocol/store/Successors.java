@@ -1,0 +1,84 @@
+package harrow.protocol.store;
+
+import harrow.crypto.Credential;
+import harrow.crypto.Revocation;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells a credential that has merely been superseded, as at the end of its deputy, from that of a
+ * lost device (X1, H2). The device is still owed what it was. What it has signed stands too, if a
+ * valid credential has the same key.
+ */
+final class Successors {
+  /** Overflow forgets them all. Those that matter are on the disk, and come with their records. */
+  private static final int MAX_NAMES = 4096;
+
+  private final Records records;
+  private final Map<String, Credential> latest = new HashMap<>();
+  private final Set<Credential> needed = new HashSet<>();
+
+  Successors(Records records) {
+    this.records = records;
+  }
+
+  /** Whether the device that had that credential is out for good. */
+  boolean isLost(String name, int generation) {
+    return records.authors.revoked().get(name) instanceof Integer upTo
+        && generation <= upTo
+        && (!Revocation.supersedesOnly(upTo)
+            || records.revocations.hasKnown(name, Revocation.forLossOf(generation)));
+  }
+
+  /** Whether a thief may have signed under that credential. */
+  boolean isVoid(Credential author) {
+    return records.authors.isRevoked(author) && of(author) == null;
+  }
+
+  /** The valid credential that has that revoked one's key. It writes nothing. */
+  @Nullable Credential of(Credential author) {
+    if (!records.authors.isRevoked(author) || isLost(author.name(), author.generation())) {
+      return null;
+    }
+    learn(records.self());
+    if (!latest.containsKey(author.name())
+        && records.shelf.note(NoteKinds.SUCCESSOR, idOf(author)) instanceof byte[] note) {
+      learn(records.authors.check(note));
+    }
+    if (latest.get(author.name()) instanceof Credential next
+        && !records.authors.isRevoked(next)
+        && next.hasKeysOf(author)) {
+      needed.add(next);
+      return next;
+    }
+    return null;
+  }
+
+  /** Takes a credential that the authority has signed. */
+  void learn(Credential credential) {
+    if (credential.block() > 0 && credential.grants(records.group)) {
+      if (latest.size() >= MAX_NAMES) {
+        latest.clear();
+      }
+      latest.merge(
+          credential.name(), credential, (a, b) -> a.generation() > b.generation() ? a : b);
+    }
+  }
+
+  void save() {
+    for (Credential each : needed) {
+      if (!Arrays.equals(records.shelf.note(NoteKinds.SUCCESSOR, idOf(each)), each.encode())) {
+        records.shelf.putNote(NoteKinds.SUCCESSOR, idOf(each), each.encode());
+      }
+    }
+    needed.clear();
+  }
+
+  private long idOf(Credential credential) {
+    return records.slotOf(RecordKind.CLAIM, credential.name()).rest();
+  }
+}
