@@ -24,7 +24,10 @@ final class Messages {
     /** The devices that it is surely for. There may be others. */
     final Set<String> recipients = new TreeSet<>();
 
-    /** Each shows it on that device's disk. */
+    /** The devices whose consumers were told of it. */
+final Set<String> consumers = new TreeSet<>();
+
+/** Each shows it on that device's disk. */
     final List<Entry<?>> sightings = new ArrayList<>();
 
     private Message(Entry<Fact.Keep> asked) {
@@ -70,7 +73,10 @@ final class Messages {
       return recipients.contains(device) && inService.contains(device) && isWithinReach();
     }
 
-    boolean mayBeLost() {
+    /** Whether that name was about when it was sent, and yet it may not be for that device. */
+boolean mayLeaveOut(String device) { return !recipients.contains(device) && history.happened(Fact.Change.STARTED, device, saved == null ? history.end() : saved); }
+
+boolean mayBeLost() {
       return !history.lasts(asked, history.end()) && !isWithinReach();
     }
 
@@ -116,7 +122,7 @@ final class Messages {
     for (var told : history.all(Fact.Told.class)) {
       if (told.fact().reader() == Fact.Reader.FOLLOWER) {
         get(told.fact().label()).sightings.add(told);
-      }
+      } else { get(told.fact().label()).consumers.add(told.device()); }
     }
     all().forEach(this::address);
   }

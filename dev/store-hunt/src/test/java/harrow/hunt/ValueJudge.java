@@ -93,7 +93,7 @@ final class ValueJudge {
     Entry<?> end = history.end();
     int watcher = history.viewAt(device, end) instanceof Entry<?> view ? view.client() : 0;
     if (history.all(Fact.CaughtUp.class).stream().noneMatch(it -> it.client() == watcher)
-        && !history.endsWithHungDisk()) {
+        && !knowsOfHungDisk(watcher)) {
       findings.add(NO_CAUGHT_UP.of("at %s", device));
     }
     List<String> inService = history.inService();
@@ -103,7 +103,13 @@ final class ValueJudge {
     }
   }
 
-  /** For each key, a value that was held and beats all that the watcher had been told by then. */
+  /** Whether a disk hangs that may be of the node's first view, and the watcher has been warned. */
+private boolean knowsOfHungDisk(int watcher) {
+ var firstView = history.all(Fact.View.class).stream().filter(it -> it.client() == watcher).findFirst().map(Entry::fact).filter(Fact.View::first);
+ return firstView.map(it -> it.devices().stream()).orElseGet(history.devices()::stream).anyMatch(history::endsWithHungDisk)
+  && history.all(Fact.WatchFailed.class).stream().anyMatch(it -> it.client() == watcher); }
+
+/** For each key, a value that was held and beats all that the watcher had been told by then. */
   private List<Seen> lacking(int watcher, Entry<?> by, Predicate<Entry<?>> held) {
     Map<String, String> mirror = new HashMap<>();
     for (var value : history.all(Fact.Value.class)) {
