@@ -45,9 +45,9 @@ class Client implements Outlet {
         note(new Fact.Remark(it.toString()));
         hear(it);
       }
-      case Notice.FromStore(String _, StoreNotice.WatchFailed it) -> note(new Fact.WatchFailed(it.reason()));
-case Notice.Left _,
-          Notice.FromStore(String _, KeptNotice(String _, KeptNotice.Failed _)) ->
+      case Notice.FromStore(String _, StoreNotice.WatchFailed it) ->
+          note(new Fact.WatchFailed(it.reason()));
+      case Notice.Left _, Notice.FromStore(String _, KeptNotice(String _, KeptNotice.Failed _)) ->
           note(new Fact.Remark(notice.toString()));
       case Notice.FromStore(String _, KeptNotice it) -> hear(it.ref(), it.news());
       default -> hear(notice);

@@ -85,10 +85,10 @@ sealed interface Fact {
 
   record CaughtUp() implements Fact {}
 
-record WatchFailed(String reason) implements Fact {}
+  record WatchFailed(String reason) implements Fact {}
 
-/** The node has ended a watch of receipts with an error. */
-record NoReceipts(String label) implements Fact {}
+  /** The node has ended a watch of receipts with an error. */
+  record NoReceipts(String label) implements Fact {}
 
   /** A payload or a file that is not what its label stands for. */
   record Garbled(String label) implements Fact {}

@@ -113,7 +113,10 @@ final class History {
     return devices().stream().noneMatch(device -> happened(Change.CLOCK_UPSET, device, at));
   }
 
-  boolean endsWithHungDisk(String device) { return diskFails(device, end()) && last(Change.DISK_HANGS, device, end()) > last(Change.DISK_FAILS, device, end()); }
+  boolean endsWithHungDisk(String device) {
+    return diskFails(device, end())
+        && last(Change.DISK_HANGS, device, end()) > last(Change.DISK_FAILS, device, end());
+  }
 
   /** It is null if the device's programs had yet to be told one. */
   Entry<Fact.View> viewAt(String device, Entry<?> at) {

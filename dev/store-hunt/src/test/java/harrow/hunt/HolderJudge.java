@@ -34,7 +34,12 @@ record HolderJudge(History history, Messages messages, List<Finding> findings) {
       receipts.fact().stored().forEach(device -> judgeReceipt(receipts, device));
     }
     latest.values().forEach(this::judgeWaiting);
-for (var error : history.all(Fact.NoReceipts.class)) { if (messages.get(error.fact().label()).isCurrent(error) && history.isUnharmed(error.device(), error)) { findings.add(Finding.Rule.WRONG_ANSWER.of("%s, on a sound disk", error)); } }
+    for (var error : history.all(Fact.NoReceipts.class)) {
+      if (messages.get(error.fact().label()).isCurrent(error)
+          && history.isUnharmed(error.device(), error)) {
+        findings.add(Finding.Rule.WRONG_ANSWER.of("%s, on a sound disk", error));
+      }
+    }
   }
 
   private void judgeHeld(Message message, Entry<Fact.Listed> listing) {

@@ -65,9 +65,16 @@ class JudgeTest {
   @Test
   void onlyAHungDiskMayHoldUpCaughtUp() {
     machine("cy", Change.STARTED, Change.ATTACHED);
-    at("cy", new Fact.View("v", Set.of("bo", "cy"), true), listed()); machine("ana", Change.DISK_FAILS, Change.DISK_HANGS); machine("bo", Change.DISK_FAILS);
+    at("cy", new Fact.View("v", Set.of("bo", "cy"), true), listed());
+    machine("ana", Change.DISK_FAILS, Change.DISK_HANGS);
+    machine("bo", Change.DISK_FAILS);
     expect(Rule.NO_CAUGHT_UP);
-    machine("bo", Change.DISK_HANGS); expect(Rule.NO_CAUGHT_UP); at("cy", new Fact.WatchFailed("hung")); expect(); machine("bo", Change.DISK_FAILS); expect(Rule.NO_CAUGHT_UP);
+    machine("bo", Change.DISK_HANGS);
+    expect(Rule.NO_CAUGHT_UP);
+    at("cy", new Fact.WatchFailed("hung"));
+    expect();
+    machine("bo", Change.DISK_FAILS);
+    expect(Rule.NO_CAUGHT_UP);
   }
 
   @Test
@@ -248,16 +255,37 @@ class JudgeTest {
     expect(Rule.FALSE_WILL);
   }
 
-  @Test void aVisitorIsOwedWhatIsStableInItsView() { machine("cy", Change.VISITS); start("cy", "cy"); at("cy", new Fact.View("view", Set.of("ana", "bo", "cy"), false));
- deliver("m1"); expect(Rule.NO_MESSAGE); at("cy", told(CONSUMER, "m1")); expect(); }
+  @Test
+  void aVisitorIsOwedWhatIsStableInItsView() {
+    machine("cy", Change.VISITS);
+    start("cy", "cy");
+    at("cy", new Fact.View("view", Set.of("ana", "bo", "cy"), false));
+    deliver("m1");
+    expect(Rule.NO_MESSAGE);
+    at("cy", told(CONSUMER, "m1"));
+    expect();
+  }
 
-@Test void onlyAGapExcusesAnExpiredMessageThatComesLate() { keep("m1", 5, ""); pass(6); deliver("m2");
- at("bo", told(CONSUMER, "m1"), told(FOLLOWER, "m1")); expect(Rule.OUT_OF_ORDER); }
+  @Test
+  void onlyAGapExcusesAnExpiredMessageThatComesLate() {
+    keep("m1", 5, "");
+    pass(6);
+    deliver("m2");
+    at("bo", told(CONSUMER, "m1"), told(FOLLOWER, "m1"));
+    expect(Rule.OUT_OF_ORDER);
+  }
 
-@Test void aWatchOfReceiptsEndsOnlyForACause() { deliver("m1"); machine("bo", Change.DISK_FAILS); at("bo", new Fact.NoReceipts("m1")); expect();
- at("ana", new Fact.NoReceipts("m1")); expect(Rule.WRONG_ANSWER); }
+  @Test
+  void aWatchOfReceiptsEndsOnlyForACause() {
+    deliver("m1");
+    machine("bo", Change.DISK_FAILS);
+    at("bo", new Fact.NoReceipts("m1"));
+    expect();
+    at("ana", new Fact.NoReceipts("m1"));
+    expect(Rule.WRONG_ANSWER);
+  }
 
-private void expect(Rule... rules) {
+  private void expect(Rule... rules) {
     List<Finding> findings = Judge.of(history);
     assertThat(findings.stream().map(Finding::rule).distinct())
         .as("%s", findings)

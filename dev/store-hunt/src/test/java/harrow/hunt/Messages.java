@@ -25,9 +25,9 @@ final class Messages {
     final Set<String> recipients = new TreeSet<>();
 
     /** The devices whose consumers were told of it. */
-final Set<String> consumers = new TreeSet<>();
+    final Set<String> consumers = new TreeSet<>();
 
-/** Each shows it on that device's disk. */
+    /** Each shows it on that device's disk. */
     final List<Entry<?>> sightings = new ArrayList<>();
 
     private Message(Entry<Fact.Keep> asked) {
@@ -74,9 +74,12 @@ final Set<String> consumers = new TreeSet<>();
     }
 
     /** Whether that name was about when it was sent, and yet it may not be for that device. */
-boolean mayLeaveOut(String device) { return !recipients.contains(device) && history.happened(Fact.Change.STARTED, device, saved == null ? history.end() : saved); }
+    boolean mayLeaveOut(String device) {
+      return !recipients.contains(device)
+          && history.happened(Fact.Change.STARTED, device, saved == null ? history.end() : saved);
+    }
 
-boolean mayBeLost() {
+    boolean mayBeLost() {
       return !history.lasts(asked, history.end()) && !isWithinReach();
     }
 
@@ -122,7 +125,9 @@ boolean mayBeLost() {
     for (var told : history.all(Fact.Told.class)) {
       if (told.fact().reader() == Fact.Reader.FOLLOWER) {
         get(told.fact().label()).sightings.add(told);
-      } else { get(told.fact().label()).consumers.add(told.device()); }
+      } else {
+        get(told.fact().label()).consumers.add(told.device());
+      }
     }
     all().forEach(this::address);
   }

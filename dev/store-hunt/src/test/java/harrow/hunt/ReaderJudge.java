@@ -1,6 +1,5 @@
 package harrow.hunt;
 
-import harrow.protocol.api.Result;
 import static harrow.hunt.Finding.Rule.FALSE_GAP;
 import static harrow.hunt.Finding.Rule.LEAKED;
 import static harrow.hunt.Finding.Rule.NO_GAP;
@@ -13,6 +12,7 @@ import harrow.hunt.Fact.Change;
 import harrow.hunt.Fact.Reader;
 import harrow.hunt.History.Entry;
 import harrow.hunt.Messages.Message;
+import harrow.protocol.api.Result;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +21,8 @@ import java.util.Map;
  * Judges what consumers and followers are told: all that is owed, once, in order, or a true gap.
  */
 record ReaderJudge(History history, Messages messages, List<Finding> findings) {
-  void judge() { history.all(Fact.Outcome.class).forEach(this::judgeVisitors);
+  void judge() {
+    history.all(Fact.Outcome.class).forEach(this::judgeVisitors);
     for (String device : history.devices()) {
       for (Reader reader : Reader.values()) {
         judge(device, reader);
@@ -50,7 +51,9 @@ record ReaderJudge(History history, Messages messages, List<Finding> findings) {
           Message later = newest.merge(message.author(), message, ReaderJudge::later);
           if (reader == Reader.FOLLOWER && before == null && precedes(message, later)) {
             Entry<?> overtaker = told.get(later.label());
-if (!wasGivenUp(message, overtaker)) { judgeOvertaken(message, overtaker, entry); }
+            if (!wasGivenUp(message, overtaker)) {
+              judgeOvertaken(message, overtaker, entry);
+            }
           }
           told.put(it.label(), entry);
         }
@@ -71,14 +74,24 @@ if (!wasGivenUp(message, overtaker)) { judgeOvertaken(message, overtaker, entry)
   }
 
   /** A visitor is owed nothing later, but has the live copy of what is stable in its view. */
-private void judgeVisitors(Entry<Fact.Outcome> outcome) {
- if (!(outcome.fact().result() instanceof Result.Stable stable) || !(messages.get(outcome.fact().label()) instanceof Message message)) { return; }
- for (var view : history.all(Fact.View.class)) {
-  if (stable.view().startsWith(view.fact().id()) && view.isBefore(message.asked) && history.happened(Change.VISITS, view.device(), view)
-    && !message.consumers.contains(view.device()) && message.isCurrent(outcome) && history.isOpen(view.client(), outcome)) {
-   findings.add(NO_MESSAGE.of("the visitor %s lacks %s", view.device(), message)); } } }
+  private void judgeVisitors(Entry<Fact.Outcome> outcome) {
+    if (!(outcome.fact().result() instanceof Result.Stable stable)
+        || !(messages.get(outcome.fact().label()) instanceof Message message)) {
+      return;
+    }
+    for (var view : history.all(Fact.View.class)) {
+      if (stable.view().startsWith(view.fact().id())
+          && view.isBefore(message.asked)
+          && history.happened(Change.VISITS, view.device(), view)
+          && !message.consumers.contains(view.device())
+          && message.isCurrent(outcome)
+          && history.isOpen(view.client(), outcome)) {
+        findings.add(NO_MESSAGE.of("the visitor %s lacks %s", view.device(), message));
+      }
+    }
+  }
 
-private void judgeRight(Entry<?> told, String id, Message message) {
+  private void judgeRight(Entry<?> told, String id, Message message) {
     if (message.saved == null) {
       return;
     }
@@ -111,19 +124,26 @@ private void judgeRight(Entry<?> told, String id, Message message) {
     return one.saved != null && other.saved != null && one.saved.isBefore(other.saved);
   }
 
-  /** Whether the reader had been told that it has expired. A holder that was off may yet bring it. */
-private boolean wasGivenUp(Message message, Entry<?> overtaker) { return history.all(Fact.Gap.class).stream()
- .filter(it -> it.device().equals(overtaker.device()) && it.fact().reader() == Reader.FOLLOWER)
- .anyMatch(it -> it.isBefore(overtaker) && message.mayHaveExpired(it) && it.fact().authors().contains(message.author())); }
+  /**
+   * Whether the reader had been told that it has expired. A holder that was off may yet bring it.
+   */
+  private boolean wasGivenUp(Message message, Entry<?> overtaker) {
+    return history.all(Fact.Gap.class).stream()
+        .filter(
+            it -> it.device().equals(overtaker.device()) && it.fact().reader() == Reader.FOLLOWER)
+        .anyMatch(it ->
+            it.isBefore(overtaker)
+                && message.mayHaveExpired(it)
+                && it.fact().authors().contains(message.author()));
+  }
 
-/** A message may be overtaken if no holder was within reach, or its author had lost it. */
+  /** A message may be overtaken if no holder was within reach, or its author had lost it. */
   private void judgeOvertaken(Message message, Entry<?> overtaker, Entry<?> told) {
     Entry<Fact.View> view = history.viewAt(told.device(), overtaker);
     boolean wasFollowing =
         history.all(Fact.Following.class).stream()
             .anyMatch(it -> it.client() == overtaker.client() && it.isBefore(overtaker));
     if (wasFollowing
-        
         && view != null
         && history.lasts(message.asked, overtaker)
         && !history.happened(Change.DATA_LOST, told.device(), message.asked, told)

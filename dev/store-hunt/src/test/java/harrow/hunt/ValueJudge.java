@@ -104,12 +104,21 @@ final class ValueJudge {
   }
 
   /** Whether a disk hangs that may be of the node's first view, and the watcher has been warned. */
-private boolean knowsOfHungDisk(int watcher) {
- var firstView = history.all(Fact.View.class).stream().filter(it -> it.client() == watcher).findFirst().map(Entry::fact).filter(Fact.View::first);
- return firstView.map(it -> it.devices().stream()).orElseGet(history.devices()::stream).anyMatch(history::endsWithHungDisk)
-  && history.all(Fact.WatchFailed.class).stream().anyMatch(it -> it.client() == watcher); }
+  private boolean knowsOfHungDisk(int watcher) {
+    var firstView =
+        history.all(Fact.View.class).stream()
+            .filter(it -> it.client() == watcher)
+            .findFirst()
+            .map(Entry::fact)
+            .filter(Fact.View::first);
+    return firstView
+            .map(it -> it.devices().stream())
+            .orElseGet(history.devices()::stream)
+            .anyMatch(history::endsWithHungDisk)
+        && history.all(Fact.WatchFailed.class).stream().anyMatch(it -> it.client() == watcher);
+  }
 
-/** For each key, a value that was held and beats all that the watcher had been told by then. */
+  /** For each key, a value that was held and beats all that the watcher had been told by then. */
   private List<Seen> lacking(int watcher, Entry<?> by, Predicate<Entry<?>> held) {
     Map<String, String> mirror = new HashMap<>();
     for (var value : history.all(Fact.Value.class)) {

@@ -91,7 +91,8 @@ final class Workload {
       @Override
       void hear(Notice notice) {
         if (notice instanceof Notice.Rejected) {
-          note(new Fact.NoReceipts(message.label())); after(0, this::close);
+          note(new Fact.NoReceipts(message.label()));
+          after(0, this::close);
         }
       }
 

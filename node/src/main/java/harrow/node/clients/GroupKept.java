@@ -160,12 +160,13 @@ final class GroupKept {
     require(
         sends.isOwn(id, message.payload()) || live.post().isSignedBy(author, feed),
         "not its sender's");
+    long nowUs = desk.nowUs();
     if (!desk.jobs.offer(
         group,
         512 + message.payload().bytes().length,
         replica -> {
           if (replica.kept().onLive(author, live, place)) {
-            message.dateMs().ifPresent(dateMs -> replica.kept().backdate(id, dateMs * MS));
+            message.dateMs().ifPresent(dateMs -> replica.kept().backdate(id, nowUs - dateMs * MS));
           }
         })) {
       miss();

@@ -137,9 +137,10 @@ final class KeptSends {
         Payload payload = live.toPayload();
         dispatched.put(id, payload);
         desk.sends.identify(rest, id.text());
-        rest.dateMs()
-            .ifPresent(sinceMs ->
-                desk.jobs.tell(group, replica -> replica.kept().backdate(id, sinceMs * MS)));
+        if (rest.dateMs().isPresent()) {
+          long ageUs = desk.nowUs() - rest.dateMs().getAsLong() * MS;
+          desk.jobs.tell(group, replica -> replica.kept().backdate(id, ageUs));
+        }
         // Its life runs on wherever the live copy waits (H9).
         OptionalLong dateMs = OptionalLong.of(rest.dateMs().orElse(desk.nowUs() / MS));
         desk.dispatch(session, group, rest.carrying(payload, dateMs).onlyFor(readers));

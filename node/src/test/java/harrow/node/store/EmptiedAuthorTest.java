@@ -4,6 +4,9 @@ import static harrow.protocol.station.Agenda.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import harrow.protocol.api.Payload;
+import harrow.protocol.api.Priority;
+import harrow.protocol.kept.Body;
 import harrow.protocol.kept.MessageId;
 import java.io.IOException;
 import java.util.List;
@@ -79,5 +82,33 @@ class EmptiedAuthorTest extends KeptCamp {
     camp.link(ana, bo);
     camp.settle();
     return id;
+  }
+
+  @Test
+  void aMessageThatHasLeftTheDiskStaysWhereItIsAfterARestart() {
+    send(ana, "go");
+    camp.link(ana, cy);
+    camp.runFor(2 * SECOND);
+    send(ana, "cancel", HOUR_S, "order");
+    ana.kill();
+    ana.start();
+    bo.wallErrorUs = 120 * SECOND;
+    meet(List.of(ana, bo, cy), List.of());
+    camp.link(ana, bo);
+    camp.settle();
+    assertThat(held(bo)).containsExactly("go", "cancel");
+  }
+
+  @Test
+  void soDoesOneWhoseLiveCopyIsStillOnItsWay() {
+    var body = new Body(new Payload(new byte[] {'1'}, true), HOUR_S, "", null);
+    var live = ana.with(replica -> replica.kept().writer().send(body, Priority.NORMAL, null));
+    bo.wallErrorUs = 120 * SECOND;
+    camp.link(ana, bo, cy);
+    camp.settle();
+    List.of(ana, bo, cy).forEach(node -> deliver(ana, live, node));
+    send(ana, "2");
+    camp.settle();
+    assertThat(told(bo)).containsExactly("1", "2");
   }
 }

@@ -70,7 +70,7 @@ public final class Kept {
   /** Whether this run has ever had all that a view with other members held. */
   private boolean hasCaughtUp;
 
-  private boolean hasHadOffers;
+  private boolean hasMetOthers;
 
   /**
    * Whether it takes and gives none of its own messages, or has done so, while some are {@link
@@ -138,7 +138,10 @@ public final class Kept {
   }
 
   private PostWriter.Footing footing() {
-    if (!exchange.hasCompany() && !hasHadOffers) {
+    // A send may open the store before it has been told of its neighbours.
+    boolean isAlone =
+        exchange.isMember() ? !exchange.hasCompany() : belonging.present().size() <= 1;
+    if (isAlone && !hasMetOthers) {
       return PostWriter.Footing.HAS_MET_NOBODY;
     }
     return !hasCaughtUp && exchange.hasOffers()
@@ -149,7 +152,7 @@ public final class Kept {
   /** Returns whether neighbours have anything new to hear or to give. */
   private boolean settleProvisional() {
     Provisional provisional = posts().provisional;
-    hasHadOffers |= exchange.hasOffers();
+    hasMetOthers |= exchange.hasOffers();
     if (provisional.areBehind()
         && provisional.includeAnEarlierRuns()
         && (!exchange.hasCompany() || exchange.mayBringMessages())) {
@@ -249,8 +252,12 @@ public final class Kept {
     }
   }
 
-  /** Has a message that was stored just now expire as if it had been there since that time. */
-  public void backdate(MessageId id, long sinceUs) {
+  /**
+   * Has a message that was stored just now expire as if it had been so old when this job was
+   * queued.
+   */
+  public void backdate(MessageId id, long ageUs) {
+    long sinceUs = records.nowUs() - records.waitedUs() - ageUs;
     if (sinceUs < records.nowUs() - SECOND && posts().feeds.find(id) instanceof Feed feed) {
       posts().backdate(feed, id.seq(), sinceUs);
     }
@@ -272,6 +279,10 @@ public final class Kept {
     }
     if (feed != null && feed.had.contains(post.seq())) {
       ownCameBack |= feed.inFlight.remove(post.seq());
+      if (feed.isProvisional && belonging.present().size() > 1) {
+        hasMetOthers = true;
+        posts().provisional.settle();
+      }
       posts().order.stir(feed);
       return false;
     }
@@ -379,6 +390,7 @@ public final class Kept {
 
     long nextUs = Math.min(reach.dueUs(), polls.advance(posts.feeds));
     nextUs = Math.min(nextUs, outsiders.advance());
+    posts.provisional.saveSettled();
     hasCaughtUp =
         hasCaughtUp
             || (exchange.hasCompany()
@@ -388,7 +400,9 @@ public final class Kept {
     if (posts.feeds.all().isEmpty()) {
       return nextUs;
     }
-    records.revocations.note();
+    if (!records.revocations.areNoted() && context.storage().hasRoom()) {
+      records.revocations.note();
+    }
     nextUs = Math.min(nextUs, Math.min(posts.advance(), receipts().advance()));
     if (posts.takeNews()) {
       exchange.announce();

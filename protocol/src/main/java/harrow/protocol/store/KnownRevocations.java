@@ -21,7 +21,7 @@ final class KnownRevocations {
   }
 
   @SuppressWarnings("ReferenceEquality") // It can be long, and is replaced when it changes.
-  private boolean areNoted() {
+  boolean areNoted() {
     return records.authors.revoked() == noted || records.authors.revoked().isEmpty();
   }
 

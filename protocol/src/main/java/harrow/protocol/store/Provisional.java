@@ -7,7 +7,9 @@ import harrow.protocol.kept.Digest;
 import harrow.protocol.kept.Post;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 
 /**
  * This node's messages that it signed before it had met anybody, and that have not left its disk
@@ -20,12 +22,22 @@ final class Provisional {
 
   private final Supplier<Identity> me;
   private final Posts posts;
+  private final List<Feed> unsaved = new ArrayList<>();
   private long leadUs;
 
   Provisional(Supplier<Identity> me, Posts posts) {
     this.me = me;
     this.posts = posts;
     leadUs = posts.records.postClock().leadUs();
+    // The disk may have failed to take their settling.
+    long settledUs = settledTimes().max().orElse(0);
+    settleIf(feed -> feed.latestUs < settledUs);
+  }
+
+  private LongStream settledTimes() {
+    return posts.feeds.of(me.get().name()).stream()
+        .filter(feed -> !feed.isProvisional && !feed.isFile())
+        .mapToLong(feed -> feed.latestUs);
   }
 
   private List<Feed> feeds() {
@@ -51,20 +63,27 @@ final class Provisional {
   /** A neighbour knows of that feed. */
   void onKnown(Feed known) {
     if (known.isProvisional) {
-      feeds().forEach(feed -> feed.isProvisional = feed.isOfThisRun && !known.isOfThisRun);
+      settleIf(feed -> !feed.isOfThisRun || known.isOfThisRun);
     }
   }
 
-  /** Moves them as far as the clock has leapt, and returns whether it had. */
+  /**
+   * Moves them as far as the clock has leapt, if they still can be. Returns whether it had leapt.
+   */
   boolean catchUp() {
+    if (areBehind()
+        && feeds().stream()
+            .anyMatch(
+                feed -> !feed.inFlight.isEmpty())) { // A live copy may yet go out as it was signed.
+      settle();
+      return true;
+    }
     boolean behind = areBehind();
     long leapUs = posts.records.postClock().leadUs() - leadUs;
     List<Feed> all = feeds();
     if (behind) {
       long settledUs =
-          posts.feeds.of(me.get().name()).stream()
-              .filter(feed -> !feed.isProvisional && !feed.isFile())
-              .mapToLong(feed -> feed.latestUs)
+          settledTimes()
               .filter(timeUs -> all.stream().allMatch(feed -> timeUs < feed.latestUs))
               .max()
               .orElse(0);
@@ -75,9 +94,24 @@ final class Provisional {
     return behind;
   }
 
-  /** They may leave the disk from now on. It writes nothing, since a full disk must give them. */
+  /** They may leave the disk from now on. */
   void settle() {
-    feeds().forEach(feed -> feed.isProvisional = false);
+    settleIf(_ -> true);
+  }
+
+  private void settleIf(Predicate<Feed> which) {
+    for (Feed feed : feeds().stream().filter(which).toList()) {
+      feed.isProvisional = false;
+      unsaved.add(feed);
+    }
+  }
+
+  /** It is a step of its own, since a full disk must still give them. */
+  void saveSettled() {
+    unsaved.stream()
+        .filter(feed -> feed.equals(posts.feeds.find(feed.key())))
+        .forEach(posts.feeds::touch);
+    unsaved.clear();
   }
 
   private void move(Feed feed, long settledUs, long leapUs) {

@@ -143,7 +143,7 @@ public final class Replica {
     if (records.refusesValues) {
       return;
     }
-    
+
     Credential author = records.authors.check(live.credential());
     records.merge(
         new Held(live.record(), author, records.nowUs() - records.waitedUs() - live.ageMs() * MS));
@@ -155,7 +155,8 @@ public final class Replica {
    */
   public void refuseValues(boolean on) {
     records.refusesValues = on;
-    exchange.onLoss(); }
+    exchange.onLoss();
+  }
 
   /** The wall clock has just been set by so much, and had served as the group's until then. */
   public void afterWallClockStep(long stepUs) {
