@@ -230,13 +230,13 @@ public final class CertificateAuthority {
     for (String name : names) {
       int used = sofar.get(name) instanceof Entry last ? last.generation() : 0;
       // It stops short of the end of a block, so that voiding it says nothing of a loss.
-      int lastGeneration = endOfBlock(Math.max(origin.floor(), used)) + DEPUTY_BLOCKS * BLOCK - 1;
+      int lastGeneration = endOfBlock(Math.max(origin.present(), used)) + DEPUTY_BLOCKS * BLOCK - 1;
       given.add(Warrant.sign(key, name, lastGeneration, deputyKey, grants));
       bare.add(Warrant.sign(key, name, lastGeneration, deputyKey, List.of()));
     }
     noteAppointed(given);
     return new CertificateAuthority(deputySeed, sofar, authority, given, bare, fleetKey)
-        .from(LedgerOrigin.withoutClock(origin.floor()));
+        .from(origin);
   }
 
   /** Enters a deputy's generations in the ledger, unless that has them already. */

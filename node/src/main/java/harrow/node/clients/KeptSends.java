@@ -122,10 +122,11 @@ final class KeptSends {
         Belonging belonging = kept.followBelonging();
 
         readers = new Readers(open.view(), belonging);
+        long ageUs = Math.max(0, desk.nowUs() / MS - asked.dateMs().orElse(desk.nowUs() / MS)) * MS;
         ticket =
             desk.jobs.write(
                 group,
-                replica -> replica.kept().writer().send(body, asked.priority(), manifest),
+                replica -> replica.kept().writer().send(body, asked.priority(), manifest, ageUs),
                 done);
       }
 
@@ -137,10 +138,7 @@ final class KeptSends {
         Payload payload = live.toPayload();
         dispatched.put(id, payload);
         desk.sends.identify(rest, id.text());
-        if (rest.dateMs().isPresent()) {
-          long ageUs = desk.nowUs() - rest.dateMs().getAsLong() * MS;
-          desk.jobs.tell(group, replica -> replica.kept().backdate(id, ageUs));
-        }
+
         // Its life runs on wherever the live copy waits (H9).
         OptionalLong dateMs = OptionalLong.of(rest.dateMs().orElse(desk.nowUs() / MS));
         desk.dispatch(session, group, rest.carrying(payload, dateMs).onlyFor(readers));

@@ -30,6 +30,8 @@ class ExpiryTest extends KeptCamp {
   @Test
   void aFastClockAloneAgesNothing() {
     send(ana, "order");
+    ana.reboot();
+    meet(List.of(ana, bo, cy), List.of());
     bo.wallErrorUs = Camp.YEAR_US;
     camp.link(ana, bo, cy);
     camp.settle();

@@ -4,6 +4,9 @@ import static harrow.protocol.station.Agenda.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.node.store.Camp.Node;
+import harrow.protocol.api.Payload;
+import harrow.protocol.api.Priority;
+import harrow.protocol.kept.Body;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
@@ -171,5 +174,24 @@ class KeyedTest extends KeptCamp {
           return ana.storage.database.isWriting();
         });
     assertThat(wrote).isFalse();
+  }
+
+  @Test
+  void aMessageDoesNotOutliveAReplacementThatWasOldWhenItWasSent() {
+    deliver(ana, send(ana, "go", 60, KEY), bo);
+    var cancel = new Body(new Payload(new byte[1], true), 120, KEY, null);
+    ana.tell(replica ->
+        replica
+            .kept()
+            .onOutcome(
+                replica
+                    .kept()
+                    .writer()
+                    .send(cancel, Priority.NORMAL, null, 115 * SECOND)
+                    .id("ana")));
+    camp.settle();
+    camp.link(ana, bo);
+    camp.settle();
+    assertThat(held(bo)).isEmpty();
   }
 }

@@ -259,4 +259,24 @@ class RevokedAuthorTest {
     hq.kill();
     assertThat(Files.size(hq.file())).isEqualTo(fileBytes);
   }
+
+  @Test
+  void aClearingCarriesNothingThatAnHonestDeviceHadClearedSince() {
+    Node hq = camp.node("hq");
+    Node post = camp.node("post");
+    Node thief = camp.node("thief");
+    hq.put("code", "secret");
+    camp.link(hq, post, thief);
+    camp.settle();
+    camp.cut(hq, post);
+    post.put(Camp.clearing("code"));
+    camp.settle();
+    thief.put("code", "false");
+    camp.settle();
+    camp.link(hq, post);
+    camp.settle();
+    revoke(thief, hq, post);
+    camp.settle();
+    assertThat(List.of(carried(hq), carried(post))).containsOnly(List.of(""));
+  }
 }

@@ -47,6 +47,9 @@ final class AuthorOrder {
     /** Whether nobody within reach has the predecessor. An order that is given is for good. */
     boolean awaitsReader;
 
+    /** Whether one came in its view, and so perhaps before the header of its predecessor. */
+    boolean cameLive;
+
     /** Whether the listing may lack messages to which this device has yet to be added (H11). */
     boolean mayBeLeftOut;
 
@@ -111,13 +114,14 @@ final class AuthorOrder {
     }
   }
 
-  private void await(String author, long patienceUs) {
+  private Wait await(String author, long patienceUs) {
     long askUs = records.nowUs() + patienceUs;
     Wait wait = waits.computeIfAbsent(author, _ -> new Wait());
     wait.askUs = wait.askUs == 0 ? askUs : wait.askUs;
     wait.awaitsReader = false;
     wait.sinceView = reach.view();
     stirred.add(author);
+    return wait;
   }
 
   /** Gives a new message its arrival, or has it wait. */
@@ -126,7 +130,7 @@ final class AuthorOrder {
     if (waits.containsKey(author)
         || feed.inFlight.contains(post.seq())
         || !follows(feed, post, 0)) {
-      await(author, late || post.seq() == 1 ? 0 : FIRST_GAP_US);
+      await(author, late || post.seq() == 1 ? 0 : FIRST_GAP_US).cameLive |= !late;
       return PostStorage.WAITING;
     }
     return release(feed, post.timeUs(), unread);
@@ -261,7 +265,11 @@ final class AuthorOrder {
                 && (present
                     || author.equals(self)
                     || (reach.isSteady() && !farHolders.mayHave(author))));
-    boolean givesUp = hasAll && !present && !author.equals(self);
+    boolean givesUp =
+        hasAll
+            && !present
+            && !author.equals(self)
+            && (wait.cameLive || feeds.of(author).stream().anyMatch(farHolders::isLacking));
     if (givesUp) {
       endUs = rows.firstDueUsOfWaiting(author) - SECOND;
       hasAll = nowUs >= endUs;

@@ -184,11 +184,9 @@ public final class Claims {
   }
 
   private void save(long id, Note note) {
-    FileOrigin origin = records.shelf.origin();
-    records.shelf.putNote(
-        NOTE_KIND,
-        id,
-        new Writer(256).raw(note.encode()).id(origin.inode()).id(origin.bornUs()).toBytes());
+    Writer out = new Writer(256).raw(note.encode());
+    records.shelf.origin().write(out);
+    records.shelf.putNote(NOTE_KIND, id, out.toBytes());
   }
 
   /**
@@ -201,7 +199,7 @@ public final class Claims {
         Reader in = new Reader(bytes);
         if (Note.read(in).will != null
             && in.remaining() > 0
-            && new FileOrigin(in.id(), in.id()).differsFrom(origin)) {
+            && FileOrigin.read(in).differsFrom(origin)) {
           return true;
         }
       }

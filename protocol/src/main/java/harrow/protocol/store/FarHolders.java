@@ -45,13 +45,15 @@ final class FarHolders {
     return posts.feeds.of(author).stream().filter(this::mayHave).count() > 0;
   }
 
+  /** Whether this node knows of a message for it that it has not had, and that may still exist. */
+  boolean isLacking(Feed feed) {
+    return !feed.isFile() && !posts.feeds.isVoid(feed) && firstLacking(feed) <= feed.extent.lastSeq;
+  }
+
   private boolean mayHave(Feed feed) {
     Entitlement entitlement = posts.feeds.entitlement;
     Set<String> members = entitlement.belonging().present().keySet();
-    if (feed.isFile()
-        || posts.feeds.isVoid(feed)
-        || firstLacking(feed) > feed.extent.lastSeq
-        || members.stream().allMatch(member -> entitlement.admits(feed, member))) {
+    if (!isLacking(feed) || members.stream().allMatch(member -> entitlement.admits(feed, member))) {
       open.remove(feed.id);
       return false;
     }

@@ -24,9 +24,6 @@ final class Feed {
 
   private static final int RECOUNTED = 2;
 
-  private static final int SLEPT = 1;
-  private static final int FOLLOWS_LOST = 2;
-
   final FeedHeader header;
   final Credential author;
   final Digest id;
@@ -109,9 +106,10 @@ final class Feed {
   boolean mayFollowLost;
 
   /**
-   * Whether some holder's machine may have been switched off, for a time that nobody has counted.
+   * Its holders seem to have been switched off for as long as {@link SavedClock#sleptUs} exceeds
+   * this.
    */
-  boolean hasSlept;
+  long sleptFromUs;
 
   /** The arrival of the last gap for a file that expired before it was whole. */
   long lostFileArrival;
@@ -163,16 +161,6 @@ final class Feed {
     return idleUs(nowUs) >= OFFERED_US;
   }
 
-  /** What its holders pass on with its messages, unsigned. Each bit only makes a node warier. */
-  int caveats() {
-    return (hasSlept ? SLEPT : 0) | (mayFollowLost ? FOLLOWS_LOST : 0);
-  }
-
-  void addCaveats(int bits) {
-    hasSlept |= (bits & SLEPT) != 0;
-    mayFollowLost |= (bits & FOLLOWS_LOST) != 0;
-  }
-
   void onLost(long arrival, boolean unread) {
     lostArrival = Math.max(lostArrival, arrival);
     lostUnreadArrival = unread ? Math.max(lostUnreadArrival, arrival) : lostUnreadArrival;
@@ -204,7 +192,7 @@ final class Feed {
     return mixed ^ (mixed >>> 31);
   }
 
-  byte[] encode(long epochUs, long boot) {
+  byte[] encode(long epochUs) {
     Writer out = new Writer(512);
     header.write(out.blob(author.encode()));
     had.write(out);
@@ -222,11 +210,11 @@ final class Feed {
         .flag(draft)
         .number(isRecounted ? RECOUNTED : 1);
     extent.write(out, epochUs);
-    out.flag(isProvisional).id(boot).u8(caveats()).number(lostFileArrival);
+    out.flag(isProvisional).id(sleptFromUs).flag(mayFollowLost).number(lostFileArrival);
     return out.toBytes();
   }
 
-  static Feed read(Reader in, String group, Authors authors, long epochUs, long boot) {
+  static Feed read(Reader in, String group, Authors authors, long epochUs) {
     Credential author = authors.check(in.blob());
     Feed feed = new Feed(group, FeedHeader.read(in), author);
     feed.had.addAll(Spans.readAll(in));
@@ -245,11 +233,11 @@ final class Feed {
     feed.isOfFormat2 = in.remaining() == 0;
     feed.isRecounted = !feed.isOfFormat2 && in.number() == RECOUNTED;
     feed.extent.read(in, epochUs);
-    feed.hasSlept = true;
+
     if (in.remaining() > 0) {
       feed.isProvisional = in.flag();
-      feed.hasSlept = in.id() != boot || boot == 0;
-      feed.addCaveats(in.u8());
+      feed.sleptFromUs = in.id();
+      feed.mayFollowLost = in.flag();
       feed.beganAlone = feed.isProvisional;
       feed.lostFileArrival = in.number();
     }

@@ -125,10 +125,14 @@ final class FeedIntake {
     return isNews && !posts.mayHold(feed);
   }
 
-  void onCaveats(int bits) {
+  void onCaveats(Reader in) {
     Feeds feeds = kept.posts().feeds;
     if (current != null && feeds.find(current) instanceof Feed feed) {
-      feed.addCaveats(bits);
+      feed.mayFollowLost |= in.flag();
+      feed.sleptFromUs =
+          Math.min(
+              feed.sleptFromUs,
+              kept.posts().records.savedClock.sleptUs() - in.upTo(Integer.MAX_VALUE) * SECOND);
       feeds.touch(feed);
     }
   }

@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 final class FeedNotes {
   private final Records records;
   private final PostStorage rows;
-  private final long boot;
 
   /** The keys of those that are still to be erased. */
   private final Queue<Long> dead = new ArrayDeque<>();
@@ -23,7 +22,6 @@ final class FeedNotes {
   FeedNotes(Records records) {
     this.records = records;
     rows = records.shelf.posts();
-    boot = records.shelf.boot();
   }
 
   /** The rows of one that cannot be read stay until they expire, since a neighbour may know it. */
@@ -46,7 +44,7 @@ final class FeedNotes {
 
   private @Nullable Feed read(int kind, long key) {
     return records.shelf.note(kind, key) instanceof byte[] note
-        ? Feed.read(new Reader(note), records.group, records.authors, rows.epochUs(), boot)
+        ? Feed.read(new Reader(note), records.group, records.authors, rows.epochUs())
         : null;
   }
 
@@ -74,12 +72,12 @@ final class FeedNotes {
   }
 
   void save(Feed feed) {
-    records.shelf.putNote(NoteKinds.FEED, feed.key(), feed.encode(rows.epochUs(), boot));
+    records.shelf.putNote(NoteKinds.FEED, feed.key(), feed.encode(rows.epochUs()));
     if (!feed.draft && !feed.isHeaderCopied) {
       feed.isHeaderCopied = true;
       Feed bare = new Feed(records.group, feed.header, feed.author);
       bare.activeUs = feed.activeUs;
-      records.shelf.putNote(NoteKinds.FEED_HEADER, feed.key(), bare.encode(rows.epochUs(), boot));
+      records.shelf.putNote(NoteKinds.FEED_HEADER, feed.key(), bare.encode(rows.epochUs()));
     }
   }
 

@@ -106,8 +106,9 @@ final class FeedReply {
     reply.part(state);
 
     feed.mayFollowLost |= feed.beganAlone && theirs == null && posts.mayLackOwn();
-    if (feed.caveats() != 0 && !lacking.isEmpty()) {
-      reply.part(new Writer(2).u8(Reply.CAVEATS).u8(feed.caveats()));
+    long sleptS = posts.records.sleptUs(feed) / SECOND;
+    if ((feed.mayFollowLost || sleptS > 0) && !lacking.isEmpty()) {
+      reply.part(new Writer(8).u8(Reply.CAVEATS).flag(feed.mayFollowLost).number(sleptS));
     }
     if (reply.isForOutsider && !posts.order.isSettled(feed.author.name())) {
       reply.part(new Writer(1).u8(Reply.UNSETTLED));

@@ -40,17 +40,13 @@ record HeldPost(
   }
 
   /**
-   * What clients are told. Time switched off counts here as far as two clocks agree on it, though
-   * that deletes nothing (H9).
+   * What clients are told. Time switched off counts here as far as the time of sending bears it
+   * out, though that deletes nothing (H9).
    */
   long likelyLeftUs(Records records) {
     long leftUs = leftUs(records.nowUs());
-    if (!feed.hasSlept) {
-      return leftUs;
-    }
-    long ageUs =
-        Math.min(records.wallUs() - post.sentUs(), records.postClock().nowUs() - post.timeUs());
-    return Math.clamp(post.body().keepS() * SECOND - ageUs, 0, leftUs);
+    long byWallUs = post.body().keepS() * SECOND - (records.wallUs() - post.sentUs());
+    return Math.clamp(Math.max(byWallUs, leftUs - records.sleptUs(feed)), 0, leftUs);
   }
 
   long leftUs(long nowUs) {

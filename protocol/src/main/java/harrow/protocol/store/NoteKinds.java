@@ -16,6 +16,7 @@ public final class NoteKinds {
   static final int OWN_VALUE = 15;
   static final int EXPIRED_KEY = 16;
   static final int SUCCESSOR = 17;
+  static final int PROVISIONAL = 18;
 
   // What readers have had.
   static final int CONSUMER = 10;

@@ -101,6 +101,11 @@ public final class PostWriter {
 
   /** Stores a message, and returns it as it is to be sent live. */
   public LivePost send(Body body, Priority priority, @Nullable Manifest manifest) {
+    return send(body, priority, manifest, 0);
+  }
+
+  /** The same for one that has waited so long already. */
+  public LivePost send(Body body, Priority priority, @Nullable Manifest manifest, long ageUs) {
     requireRoom(body.payload().bytes().length);
     var _ = posts.provisional.catchUp();
     if (footing.get() != Footing.HAS_MET_NOBODY) {
@@ -133,7 +138,8 @@ public final class PostWriter {
               file.feed.id,
               (int) file.lastSeq);
     }
-    Post post = append(to, new Body(body.payload(), body.keepS(), body.key(), attachment));
+    Post post =
+        append(to, new Body(body.payload(), body.keepS(), body.key(), attachment), wallUs(), ageUs);
     sent.add(to.feed.idOf(post.seq()));
     boolean introduces = list.id().equals(introducedList) && introduced.add(priority);
     return new LivePost(to.feed.header, post, introduces ? list.encoded() : new byte[0]);
@@ -182,7 +188,8 @@ public final class PostWriter {
           Open to = feeds.computeIfAbsent(list.id(), _ -> begin(FeedHeader.Kind.KEYED, list));
           to.feed.isReissue = true;
           to.feed.extent.boot = 0;
-          append(to, new Body(was.payload(), leftS, was.key(), was.file()), held.post().sentUs());
+          append(
+              to, new Body(was.payload(), leftS, was.key(), was.file()), held.post().sentUs(), 0);
         }
       }
     } catch (Refusal refusal) {
@@ -295,8 +302,7 @@ public final class PostWriter {
             FeedHeader.sign(me.get(), group, kind, posts.rows.random(), wallUs(), list.id()),
             me.get().credential());
     feed.isOfThisRun = true;
-    feed.isProvisional = kind != FeedHeader.Kind.FILE && footing.get() == Footing.HAS_MET_NOBODY;
-    feed.beganAlone = feed.isProvisional;
+
     feed.extent.boot = posts.records.shelf.boot();
     feed.draft = kind == FeedHeader.Kind.FILE;
     feed.activeUs = posts.records.nowUs();
@@ -304,6 +310,9 @@ public final class PostWriter {
       throw new Refusal(
           group
               + " has too many files, or kept messages for too many different sets of devices; wait for some to expire");
+    }
+    if (!feed.isFile() && footing.get() == Footing.HAS_MET_NOBODY) {
+      posts.provisional.add(feed);
     }
     return new Open(feed, list, posts.records.nowUs());
   }
@@ -313,10 +322,10 @@ public final class PostWriter {
   }
 
   private Post append(Open to, Body body) {
-    return append(to, body, wallUs());
+    return append(to, body, wallUs(), 0);
   }
 
-  private Post append(Open to, Body body, long sentUs) {
+  private Post append(Open to, Body body, long sentUs, long ageUs) {
     Feed feed = to.feed;
     long latestUs = 0;
     long previousUs = 0;
@@ -345,7 +354,7 @@ public final class PostWriter {
     if (!feed.isFile() && !feed.isReissue) {
       feed.inFlight.add(post.seq());
     }
-    posts.add(feed, post, body.keepS() * SECOND, false, true);
+    posts.add(feed, post, body.keepS() * SECOND - ageUs, false, true);
     return post;
   }
 }

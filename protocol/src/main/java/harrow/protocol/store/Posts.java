@@ -235,7 +235,7 @@ final class Posts {
       return true;
     }
     if (feed.isOfThisRun) {
-      if (row.dueUs() > records.nowUs() + post.body().keepS() * SECOND) {
+      if (row.dueUs() > untilUs) {
         keys.bury(feed.author, post, post.timeUs(), row.dueUs());
       }
     } else if (feeds.find(row.feed()) instanceof Feed its) {

@@ -5,6 +5,8 @@ import static harrow.protocol.station.Agenda.SECOND;
 import harrow.crypto.Identity;
 import harrow.protocol.kept.Digest;
 import harrow.protocol.kept.Post;
+import harrow.protocol.wire.Reader;
+import harrow.protocol.wire.Writer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -29,9 +31,22 @@ final class Provisional {
     this.me = me;
     this.posts = posts;
     leadUs = posts.records.postClock().leadUs();
-    // The disk may have failed to take their settling.
+    // They may have been settled in the file that this is a copy of, or by a write that failed.
+    GroupStorage shelf = posts.records.shelf;
+    boolean isCopy =
+        shelf.note(NoteKinds.PROVISIONAL, 0) instanceof byte[] note
+            && FileOrigin.read(new Reader(note)).differsFrom(shelf.origin());
     long settledUs = settledTimes().max().orElse(0);
-    settleIf(feed -> feed.latestUs < settledUs);
+    settleIf(feed -> isCopy || feed.latestUs < settledUs);
+  }
+
+  void add(Feed feed) {
+    feed.isProvisional = true;
+    feed.beganAlone = true;
+    saveSettled();
+    Writer out = new Writer(16);
+    posts.records.shelf.origin().write(out);
+    posts.records.shelf.putNote(NoteKinds.PROVISIONAL, 0, out.toBytes());
   }
 
   private LongStream settledTimes() {

@@ -272,7 +272,7 @@ final class Pull {
       case Reply.FEED -> note(intake.onFeed(asFollow(query), in));
       case Reply.POST -> note(intake.onPost(asFollow(query), in, false));
       case Reply.NEXT_POST -> note(intake.onPost(asFollow(query), in, true));
-      case Reply.CAVEATS -> intake.onCaveats(in.u8());
+      case Reply.CAVEATS -> intake.onCaveats(in);
       case Reply.UNSETTLED -> wasUnsettled = true;
       case Reply.DONE -> onDone(query, in.number());
       // A later build may add parts.

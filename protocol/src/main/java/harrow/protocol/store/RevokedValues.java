@@ -91,12 +91,18 @@ final class RevokedValues {
     long latestUs = Math.max(records.overwritten.latestUs(slot), top.putUs());
     if (!(records.overwritten.own(slot) instanceof Held own) || StandIn.putUs(own) < latestUs) {
       // The key stays empty until the author of that later value hears of this.
-      return top.isRestored() && latestUs > top.putUs()
-          ? StandIn.restored(latestUs).at(timeUs + 1, nothingAt(stored.record()))
+      return top.putUs() != 0 && latestUs > top.putUs()
+          ? new StandIn(top.device(), top.voidUs(), latestUs)
+              .at(timeUs + 1, nothingAt(stored.record()))
           : null;
     }
     long putUs = StandIn.putUs(own);
-    if (putUs == top.putUs() && !(top.isRestored() && stored.record().draft().clear())) {
+    Draft was = own.record().draft();
+    boolean isBare =
+        stored.record().draft().clear()
+            && stored.record().draft().payload().bytes().length == 0
+            && (top.isRestored() || was.payload().bytes().length > 0);
+    if (putUs == top.putUs() && !isBare) {
       return null;
     }
     boolean stands =
@@ -105,7 +111,6 @@ final class RevokedValues {
             // The clearing's author did not know that this device has outlasted its deputy.
             || (putUs == top.voidUs() && top.device().equals(own.author().name()))
             || records.revocations.knownSinceUs(top.device()) < putUs;
-    Draft was = own.record().draft();
     long leftS =
         was.expires() ? Math.ceilDiv(own.dueUs() - records.nowUs(), SECOND) : Draft.FOR_EVER;
     return (stands ? StandIn.restored(putUs) : new StandIn(top.device(), top.voidUs(), putUs))

@@ -40,6 +40,7 @@ final class SavedClock {
   private @Nullable Long confirmedLeadUs;
 
   private boolean wasConfirmed;
+  private long sleptUs;
 
   SavedClock(HybridClock clock, Storage storage, GroupStorage shelf) {
     this.clock = clock;
@@ -59,8 +60,10 @@ final class SavedClock {
       boolean sameBoot = in.id() == shelf.boot() && shelf.boot() != 0;
       long thenUs = in.id();
       aheadOfWallUs = in.id();
-      wasConfirmed = in.skips(1);
-      clock.resume(sameBoot ? provedUs : Math.max(provedUs, afterBoot(thenUs)));
+      wasConfirmed = in.remaining() > 0 && in.flag();
+      long offUs = sameBoot ? 0 : Math.max(0, afterBoot(thenUs) - provedUs);
+      sleptUs = (in.remaining() > 0 ? in.id() : 0) + (offUs > YEAR_US ? 0 : offUs);
+      clock.resume(provedUs + offUs);
       if (wasConfirmed) {
         onWallClock(clock.nowUs() - aheadOfWallUs);
       }
@@ -85,12 +88,17 @@ final class SavedClock {
 
   /**
    * Only the wall clock knows how long the machine was off. One that was behind the group's may
-   * have been set right meanwhile, unless another member's showed the same.
+   * have been set right meanwhile, unless another member's showed the same and it has not come back
+   * at just the group's time.
    */
   private long afterBoot(long thenUs) {
     long wallUs = storage.wallUs();
     long offUs = wallUs + aheadOfWallUs - thenUs;
-    boolean wasSet = offUs > YEAR_US || (!wasConfirmed && aheadOfWallUs > 0 && wallUs >= thenUs);
+    boolean wasSet =
+        offUs > YEAR_US
+            || (aheadOfWallUs > 0
+                && wallUs >= thenUs
+                && (!wasConfirmed || wallUs - thenUs < aheadOfWallUs / 10));
     return wasSet ? wallUs : thenUs + offUs;
   }
 
@@ -108,10 +116,22 @@ final class SavedClock {
       shelf.putNote(
           NoteKinds.CLOCK,
           0,
-          new Writer(24).id(shelf.boot()).id(nowUs).id(aheadOfWallUs).flag(wasConfirmed).toBytes());
+          new Writer(24)
+              .id(shelf.boot())
+              .id(nowUs)
+              .id(aheadOfWallUs)
+              .flag(wasConfirmed)
+              .id(sleptUs)
+              .toBytes());
       isOnDisk = true;
       isSaved = true;
     }
+  }
+
+  /** For how long in all this machine seems to have been switched off. */
+  long sleptUs() {
+    load();
+    return sleptUs;
   }
 
   boolean isOnDisk() {

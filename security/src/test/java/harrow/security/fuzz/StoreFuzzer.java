@@ -92,7 +92,7 @@ public final class StoreFuzzer {
         tell(replica -> {
           LivePost live = replica.kept().writer().send(body, Priority.NORMAL, file);
           replica.kept().onOutcome(live.id(identity.name()));
-          KEPT.put(live.id(identity.name()), live.post().linkForNext(Digest.NONE));
+          KEPT.put(live.id(identity.name()), live.post().at(0, 0, Digest.NONE).linkForNext(Digest.NONE));
         });
       }
       disk.keep();
@@ -143,8 +143,9 @@ public final class StoreFuzzer {
     SIDES.getFirst().tell(replica -> replica.kept().receipts().of(KEPT.firstEntry().getKey()));
     meet(1, new Choices(input));
     meet(2, new Choices(new byte[0]));
-    for (Side side : SIDES) {
-      side.tell(replica -> checkMessages(replica.kept().reader()));
+    Map<MessageId, Digest> placed = new HashMap<>();
+for (Side side : SIDES) {
+      side.tell(replica -> checkMessages(replica.kept().reader(), placed));
       side.tell(replica -> {
         List<Replica.Value> values = replica.read(0, Long.MAX_VALUE).values();
         if (values.size() != SIGNED.size()
@@ -167,15 +168,15 @@ public final class StoreFuzzer {
   }
 
   /** The time that a message has left is not signed, so one may have expired. That is a gap. */
-  private static void checkMessages(PostReader reader) {
+  private static void checkMessages(PostReader reader, Map<MessageId, Digest> placed) {
     List<PostReader.Entry> held = reader.byTime(PostReader.Moment.START, Long.MAX_VALUE).entries();
     for (PostReader.Entry entry : held) {
       PostReader.Message message = (PostReader.Message) entry;
-      if (!message.post().linkForNext(Digest.NONE).equals(KEPT.get(message.id()))) {
-        throw new AssertionError("a store holds a message that was not signed");
-      }
-    }
-    if (held.size() != KEPT.size()
+      if (!message.post().at(0, 0, Digest.NONE).linkForNext(Digest.NONE).equals(KEPT.get(message.id()))) {
+        throw new AssertionError("a store holds a message that was not signed"); }
+// A false clock may make its author move it, and then both must hold what that one signed.
+Digest whole = message.post().linkForNext(Digest.NONE);
+if (!placed.computeIfAbsent(message.id(), _ -> whole).equals(whole)) { throw new AssertionError("a message differs from its author's copy"); } } if (held.size() != KEPT.size()
         && reader.after(null, Long.MAX_VALUE).entries().stream()
             .noneMatch(PostReader.Gap.class::isInstance)) {
       throw new AssertionError("a store lacks a message, and shows no gap");
