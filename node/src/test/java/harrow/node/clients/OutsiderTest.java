@@ -149,4 +149,24 @@ class OutsiderTest {
     assertThat(held()).containsExactly("order");
     reader.awaitMembers(1);
   }
+
+  @Test
+  void aReplacedMessageHoldsUpNoneOfItsAuthorsLaterOnes() {
+    net.cutOff.add(cy);
+    keep("first", HOUR_S, "position");
+    keep("second", HOUR_S, "position");
+    keep("order", HOUR_S, "");
+    net.cutOff.clear();
+    pass(40);
+    assertThat(
+            disks
+                .get("cy")
+                .replicas
+                .of(GROUP)
+                .kept()
+                .reader()
+                .after(null, Long.MAX_VALUE)
+                .entries())
+        .hasSize(2);
+  }
 }

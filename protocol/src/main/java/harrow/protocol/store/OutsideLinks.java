@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class OutsideLinks {
   /** A device must be absent at two looks so far apart, since most are only about to join. */
-  private static final long LOOK_US = 4 * SECOND;
+  static final long LOOK_US = 4 * SECOND;
 
   /** A device that is outside forgets the members once all have been silent for this long. */
   private static final long SILENCE_US = 300 * SECOND;

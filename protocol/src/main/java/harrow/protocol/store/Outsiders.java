@@ -41,6 +41,9 @@ final class Outsiders {
     partners.removeIf(
         each -> latest.stream().noneMatch(it -> it.neighbour().equals(each.neighbour)));
     if (!gives) {
+      if (partners.isEmpty()) {
+        kept.reach.onCalled();
+      }
       latest.forEach(this::engage);
     }
   }
@@ -126,7 +129,7 @@ final class Outsiders {
                 nextUs,
                 partner.offer(
                     Topic.OWED,
-                    holdsAllFor(partner.neighbour.name()) ? Gathered.RECORDS : Gathered.NOTHING,
+                    hasAll() ? Gathered.RECORDS : Gathered.NOTHING,
                     Echo.Sources.NONE,
                     false,
                     List.of(),
@@ -167,13 +170,8 @@ final class Outsiders {
     return feeds.isOffered(feed, records.nowUs()) && feeds.entitlement.admits(feed, outsider);
   }
 
-  private boolean holdsAllFor(String outsider) {
-    Posts posts = kept.posts();
-    return !hasNews
-        && !posts.order.awaitsMessages()
-        && kept.reach.hasAll()
-        && posts.feeds.all().stream()
-            .allMatch(feed -> posts.mayHold(feed) || !isFor(feed, outsider));
+  private boolean hasAll() {
+    return !hasNews && !kept.posts().order.awaitsMessages() && kept.reach.hasAll();
   }
 
   /**

@@ -55,6 +55,11 @@ final class Reach {
     onLeft();
   }
 
+  /** One member has called this outsider, and any other that can will within two of its looks. */
+  void onCalled() {
+    steadyUs = records.nowUs() + 2 * OutsideLinks.LOOK_US + SECOND;
+  }
+
   void onLeft() {
     members = Set.of();
     steadyUs = records.nowUs() + CALL_US;
@@ -105,7 +110,7 @@ final class Reach {
 
   /** Whether those that are not in the view have had the time to be. */
   boolean isSteady() {
-    return records.nowUs() >= steadyUs || outsiders.isFetching();
+    return records.nowUs() >= steadyUs;
   }
 
   /** Whether every member has given what it held in that view or a later one. */

@@ -1,5 +1,6 @@
 package harrow.security.fuzz;
 
+import java.util.Map;
 import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.crypto.CertificateAuthority;
