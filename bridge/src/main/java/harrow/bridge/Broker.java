@@ -153,7 +153,7 @@ final class Broker {
   private Verdict publishHere(Publication publication) {
     Verdict verdict = local.keep(publication, nowMs());
     if (verdict.succeeded()) {
-      sessions.offer(publication);
+      sessions.offerLocal(publication);
     }
     return verdict;
   }

@@ -131,14 +131,11 @@ final class Inbox {
     return bytes;
   }
 
-  /** The same, without the bodies that are in the set already. It adds the others. */
-  long bytesBeside(Set<byte[]> counted) {
-    return bytes
-        - Stream.concat(unacknowledged.values().stream(), waiting.stream())
-            .filter(entry -> entry.bytes() > REFERENCE_BYTES)
-            .map(entry -> entry.dated().publication().body())
-            .mapToLong(body -> counted.add(body) ? 0 : body.length)
-            .sum();
+  /** Those whose bodies it counts. */
+  Stream<Publication> held() {
+    return Stream.concat(unacknowledged.values().stream(), waiting.stream())
+        .filter(entry -> entry.bytes() > REFERENCE_BYTES)
+        .map(entry -> entry.dated().publication());
   }
 
   /** How much the client has acknowledged since the session began. */

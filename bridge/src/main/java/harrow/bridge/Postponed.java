@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The ids of the kept messages for which one session has had no room. The node's disk has them.
@@ -115,6 +116,12 @@ final class Postponed {
 
   long bytes() {
     return (long) ENTRY_BYTES * count + followerBytes;
+  }
+
+  Stream<Publication> followers() {
+    return followers.values().stream()
+        .flatMap(List::stream)
+        .map(each -> each.dated().publication());
   }
 
   /** Without those of QoS 0. */

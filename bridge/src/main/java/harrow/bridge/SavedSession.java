@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -83,7 +84,22 @@ record SavedSession(
     postponed.forEach(
         (group, later) -> ids.computeIfAbsent(group, _ -> new ArrayList<>()).addAll(later));
     return new SavedSession(
-        clientId, groups, expiryMs, awayUntilMs, filters, List.of(), origin, ids, Map.of());
+        clientId, groups, expiryMs, awayUntilMs, filters, clearings(), origin, ids, Map.of());
+  }
+
+  /** The node gives every value again, but not what was cleared before the bridge stopped. */
+  private List<Inbox.Owed> clearings() {
+    return Stream.concat(owed.stream(), followers.values().stream().flatMap(List::stream))
+        .filter(each -> each.dated().publication().retain() && each.dated().publication().isEmpty())
+        .map(each ->
+            new Inbox.Owed(
+                new Dated(each.dated().publication().asClearing(), 0),
+                1,
+                each.retain(),
+                0,
+                false,
+                Optional.empty()))
+        .toList();
   }
 
   byte[] encode(Moment now, SharedPayloads payloads) throws IOException {

@@ -7,8 +7,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** What MQTT keeps of a client, and may keep between its connections (5.0 section 4.1). */
 final class Session {
@@ -117,19 +117,44 @@ final class Session {
     changes++;
   }
 
+  /** Queues a copy in one of the session's ways, and returns whether that had room. */
+  private interface Way {
+    boolean take(int qos, boolean retain);
+  }
+
   void offer(Publication publication) {
-    offer(publication, Optional.empty(), () -> false);
+    boolean waits = postponed.groups().contains(publication.group());
+    offer(
+        publication,
+        (qos, retain) ->
+            waits
+                ? follow(publication, qos, retain)
+                : inbox.add(publication, qos, retain, Optional.empty()));
+  }
+
+  /** It waits for nothing that only the node can give. */
+  void offerLocal(Publication publication) {
+    offer(publication, (qos, retain) -> inbox.add(publication, qos, retain, Optional.empty()));
+  }
+
+  private boolean follow(Publication publication, int qos, boolean retain) {
+    changes += qos > 0 ? 1 : 0;
+    return !inbox.wants(qos) || postponed.addFollower(inbox.owe(publication, qos, retain));
   }
 
   void offerKept(Dated message, String id) {
     Publication publication = message.publication();
-    String group = publication.group();
     offer(
         publication,
-        Optional.of(id),
-        () ->
-            (postponed.groups().contains(group) || !inbox.hasRoomFor(publication))
-                && postponed.add(group, id, Optional.of(message).filter(_ -> !inbox.isBehind())));
+        (qos, retain) ->
+            postpone(message, id) || inbox.add(publication, qos, retain, Optional.of(id)));
+  }
+
+  private boolean postpone(Dated message, String id) {
+    String group = message.publication().group();
+    changes++;
+    return (postponed.groups().contains(group) || !inbox.hasRoomFor(message.publication()))
+        && postponed.add(group, id, Optional.of(message).filter(_ -> !inbox.isBehind()));
   }
 
   /** Takes a kept message if it has postponed it. Returns false if it still has no room. */
@@ -140,7 +165,7 @@ final class Session {
     if (!inbox.hasRoomFor(publication)) {
       return false;
     }
-    offer(publication, Optional.of(id), () -> false);
+    offer(publication, (qos, retain) -> inbox.add(publication, qos, retain, Optional.of(id)));
     postponed.onFound(id);
     endPostponement(publication.group(), id);
     return true;
@@ -173,7 +198,7 @@ final class Session {
   }
 
   /** Sends one copy, at the highest QoS of the subscriptions that want it (MQTT-3.3.4-2). */
-  private void offer(Publication publication, Optional<String> keptId, BooleanSupplier postpone) {
+  private void offer(Publication publication, Way way) {
     boolean own = publication.origin().equals(origin);
     int qos = -1;
     boolean retain = false;
@@ -183,19 +208,8 @@ final class Session {
         retain |= publication.retain() && option.isRetainAsPublished();
       }
     }
-    qos = Math.min(qos, publication.qos());
-    if (qos < 0) {
-      return;
-    }
-    if (postpone.getAsBoolean()) {
-      changes++;
-    } else if (keptId.isEmpty()
-        && postponed.groups().contains(publication.group())
-        && inbox.wants(qos)) {
-      changes++;
-      onOffered(publication, postponed.addFollower(inbox.owe(publication, qos, retain)));
-    } else {
-      onOffered(publication, inbox.add(publication, qos, retain, keptId));
+    if (qos >= 0) {
+      onOffered(publication, way.take(Math.min(qos, publication.qos()), retain));
     }
   }
 
@@ -207,8 +221,14 @@ final class Session {
   }
 
   void sendRetained(List<Publication> retained, int qos) {
-    for (Publication publication : retained) {
-      onOffered(publication, inbox.addRetained(publication, Math.min(qos, publication.qos())));
+    Set<String> waiting = postponed.followers().map(Publication::topic).collect(Collectors.toSet());
+    for (Publication value : retained) {
+      int atQos = Math.min(qos, value.qos());
+      onOffered(
+          value,
+          waiting.contains(value.topic())
+              ? follow(value, atQos, true)
+              : inbox.addRetained(value, atQos));
     }
   }
 

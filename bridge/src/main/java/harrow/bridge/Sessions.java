@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The sessions of the clients that are connected, and those that are kept for clients away. */
@@ -121,6 +122,10 @@ final class Sessions {
     all().forEach(session -> session.offer(publication));
   }
 
+  void offerLocal(Publication publication) {
+    all().forEach(session -> session.offerLocal(publication));
+  }
+
   void offerKept(Publication publication, String id) {
     Dated message = new Dated(publication, broker.nowMs());
     all().forEach(session -> session.offerKept(message, id));
@@ -139,7 +144,7 @@ final class Sessions {
         discard(session);
         continue;
       }
-      bytes += weighing ? session.inbox.bytesBeside(bodies) + ownBytes(session) : 0;
+      bytes += weighing ? bytesBeside(session, bodies) : 0;
       if (++count > MOST_AWAY || bytes > MOST_AWAY_BYTES) {
         broker.log(
             "discarded %s's session: 10,000 sessions or 128 MiB are kept for clients that are away"
@@ -150,14 +155,23 @@ final class Sessions {
   }
 
   private boolean mayBeTooLarge() {
-    return away.values().stream()
-            .mapToLong(each -> each.session().inbox.bytes() + ownBytes(each.session()))
-            .sum()
-        > MOST_AWAY_BYTES;
+    return away.values().stream().mapToLong(each -> bytes(each.session())).sum() > MOST_AWAY_BYTES;
   }
 
-  private static long ownBytes(Session session) {
-    return session.subscriptions.bytes() + session.postponed.bytes() + session.origin.length();
+  /** Its bytes without the bodies that are in the set already. It adds the others. */
+  private static long bytesBeside(Session session, Set<byte[]> counted) {
+    return bytes(session)
+        - Stream.concat(session.inbox.held(), session.postponed.followers())
+            .map(Publication::body)
+            .mapToLong(body -> counted.add(body) ? 0 : body.length)
+            .sum();
+  }
+
+  private static long bytes(Session session) {
+    return session.inbox.bytes()
+        + session.subscriptions.bytes()
+        + session.postponed.bytes()
+        + session.origin.length();
   }
 
   private void discard(Session session) {

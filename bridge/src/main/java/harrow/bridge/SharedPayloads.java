@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /** The messages that several sessions of one save hold. They are written once, in a file apart. */
 final class SharedPayloads {
@@ -24,7 +25,10 @@ final class SharedPayloads {
   SharedPayloads(List<SavedSession> sessions) {
     Set<Publication> seen = new HashSet<>();
     sessions.stream()
-        .flatMap(session -> session.owed().stream())
+        .flatMap(session ->
+            Stream.concat(
+                session.owed().stream(),
+                session.followers().values().stream().flatMap(List::stream)))
         .map(owed -> owed.dated().publication())
         .filter(publication -> !seen.add(publication))
         .forEach(publication -> places.putIfAbsent(publication, places.size()));

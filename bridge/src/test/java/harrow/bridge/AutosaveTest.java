@@ -10,6 +10,7 @@ import harrow.client.KeptEvent;
 import harrow.client.KeptMessage;
 import harrow.client.Payload;
 import harrow.client.StoreEvent;
+import io.netty.handler.codec.mqtt.MqttProperties;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -274,6 +275,20 @@ class AutosaveTest {
     }
 
     assertThat(rig.say(STORED)).isEqualTo(ACCEPTED + "320a0001670001" + Rig.hex("order"));
+  }
+
+  @Test
+  void andSoDoesAClearing() throws IOException {
+    chosen = false;
+    start();
+    rig.say(STORED + "8206 0001 000167 01" + "e000");
+    rig.broker
+        .sessions()
+        .offer(new Publication("g", new byte[0], 1, true, MqttProperties.NO_PROPERTIES, ""));
+    stop();
+
+    start();
+    assertThat(rig.say(STORED)).isEqualTo(ACCEPTED + "32050001670001");
   }
 
   @Test

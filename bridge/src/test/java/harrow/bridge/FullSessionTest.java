@@ -1,0 +1,79 @@
+package harrow.bridge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.client.KeptEvent;
+import harrow.client.Payload;
+import harrow.client.Stamp;
+import harrow.client.StoreEvent;
+import harrow.client.Value;
+import io.netty.handler.codec.mqtt.MqttProperties;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** What waits behind the kept messages for which a session has had no room. */
+class FullSessionTest extends Rig {
+  @Test
+  void itCountsOnceHoweverManySessionsHoldIt() {
+    for (int i = 0; i < 30; i++) {
+      connect(
+          packet("10", "00044d515454 04 00 0000" + string("c" + i)) + "8206 0001 000167 01 e000");
+    }
+    fill();
+    for (int i = 0; i < 100; i++) {
+      deliver("x".repeat(60_000));
+    }
+    pass(2000);
+
+    assertThat(broker.sessions().all()).hasSize(30);
+    List<SavedSession> saved =
+        broker.sessions().all().stream().map(broker.sessions()::copy).toList();
+    SharedPayloads shared = new SharedPayloads(saved);
+    assertThat(saved.getFirst().followers().values().stream().flatMap(List::stream))
+        .hasSize(100)
+        .noneMatch(each -> shared.placeOf(each.dated().publication()) == SharedPayloads.UNSHARED);
+  }
+
+  @Test
+  void aNewSubscriptionsValueDoesNotOvertakeAnOlderOne() {
+    say(STORED + "8206 0001 000167 01 e000");
+    broker.on(new StoreEvent.CaughtUp("g"));
+    fill();
+    put("1", new Payload.Text("open"));
+    put("2", new Payload.Text("{\"mqtt\":\"g\",\"text\":\"closed\",\"qos\":0}"));
+
+    StringBuilder heard =
+        new StringBuilder(connect(STORED + "8206 0001 000167 01").replace("2020", ""));
+    for (int id = 1; id <= 350; id++) {
+      pass(1);
+      heard.append(say("4002%04x".formatted(id)).replace("2020", ""));
+    }
+    assertThat(heard).contains(hex("open")).endsWith(hex("closed"));
+  }
+
+  @Test
+  void aLocalTopicDoesNotWait() {
+    say(STORED + "8206 0001 000167 01 e000");
+    fill();
+    Session session = broker.sessions().all().getFirst();
+    var alarm = new Publication("g", new byte[1], 1, false, MqttProperties.NO_PROPERTIES, "");
+
+    session.offerLocal(alarm);
+
+    assertThat(session.inbox.owed().getLast().dated().publication()).isEqualTo(alarm);
+  }
+
+  private void put(String stamp, Payload payload) {
+    var value = new Value("g", "g", new Stamp(stamp), "b", false, payload, Optional.empty());
+    broker.on(new StoreEvent.Live(message(OTHER, payload), value));
+  }
+
+  private void fill() {
+    for (int i = 0; i < 340; i++) {
+      disk.add(kept("b." + i, new Payload.Text(" ".repeat(50_000)), true, Duration.ofHours(1)));
+      broker.on(new KeptEvent.Arrived(disk.getLast(), ""));
+    }
+  }
+}
