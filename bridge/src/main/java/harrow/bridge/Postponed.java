@@ -3,13 +3,14 @@ package harrow.bridge;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.SequencedSet;
+import java.util.SequencedMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -25,21 +26,23 @@ final class Postponed {
 
   private static final long MOST_BYTES_AT_HAND = Inbox.MOST_BYTES / 4;
 
-  private final Map<String, SequencedSet<String>> byGroup = new HashMap<>();
+  /** One group's ids with their places, and the others by the place that they come after. */
+  private record Line(
+      SequencedMap<String, Long> ids, NavigableMap<Long, List<Inbox.Owed>> followers) {}
+
+  private final Map<String, Line> byGroup = new HashMap<>();
 
   /**
    * Those that only wait for their turn. Without them, a steady flow would outrun every reading.
    */
   private final Map<String, Dated> atHand = new HashMap<>();
 
-  /** By the id that they come after. */
-  private final Map<String, List<Inbox.Owed>> followers = new HashMap<>();
-
   /** With their groups. Nothing waits for them. */
   private final Map<String, String> lacking = new LinkedHashMap<>();
 
   private long followerBytes;
   private long bytesAtHand;
+  private long places;
   private int count;
 
   /** Returns false if there is no room even for that. */
@@ -47,41 +50,64 @@ final class Postponed {
     if (count >= MOST) {
       return false;
     }
-    if (byGroup.computeIfAbsent(group, _ -> new LinkedHashSet<>()).add(id)) {
+    Line line =
+        byGroup.computeIfAbsent(group, _ -> new Line(new LinkedHashMap<>(), new TreeMap<>()));
+    if (line.ids.putIfAbsent(id, ++places) == null) {
       count++;
-      if (message.isPresent() && bytesAtHand < MOST_BYTES_AT_HAND) {
-        atHand.put(id, message.get());
-        bytesAtHand += message.get().publication().packetBytes(1);
-      }
+      message.ifPresent(held -> hold(id, held));
     }
     return true;
+  }
+
+  void hold(String id, Dated message) {
+    if (bytesAtHand < MOST_BYTES_AT_HAND && atHand.putIfAbsent(id, message) == null) {
+      bytesAtHand += message.publication().packetBytes(1);
+    }
+  }
+
+  /** Whether a plain message waits before it. The log's order is not that of their coming. */
+  boolean isBehindAFollower(String group, String id) {
+    return byGroup.get(group) instanceof Line line
+        && line.followers.lowerKey(line.ids.getOrDefault(id, 0L)) != null;
   }
 
   /** Some of its group must have been postponed. Returns false if there is no room. */
   boolean addFollower(Inbox.Owed message) {
     boolean hasRoom = followerBytes + message.bytes() <= Inbox.MOST_BYTES / 2;
     if (hasRoom) {
-      follow(
-          Objects.requireNonNull(byGroup.get(message.dated().publication().group())).getLast(),
-          message);
+      follow("", message);
     }
     return hasRoom;
   }
 
+  /** Puts it behind that id, or behind all if there is no such. */
   void follow(String id, Inbox.Owed message) {
-    followers.computeIfAbsent(id, _ -> new ArrayList<>()).add(message);
+    Line line = lineOf(message);
+    line.followers
+        .computeIfAbsent(line.ids.getOrDefault(id, places), _ -> new ArrayList<>())
+        .add(message);
     followerBytes += message.bytes();
   }
 
-  /** Returns those that were waiting right behind it. */
+  private Line lineOf(Inbox.Owed message) {
+    return Objects.requireNonNull(byGroup.get(message.dated().publication().group()));
+  }
+
+  /** Returns those that no longer wait behind any. */
   List<Inbox.Owed> remove(String group, String id) {
-    if (byGroup.get(group) instanceof Set<String> ids && ids.remove(id)) {
-      count--;
-      bytesAtHand -=
-          atHand.remove(id) instanceof Dated held ? held.publication().packetBytes(1) : 0;
-      byGroup.remove(group, Set.of());
+    if (!(byGroup.get(group) instanceof Line line) || line.ids.remove(id) == null) {
+      return List.of();
     }
-    List<Inbox.Owed> freed = Objects.requireNonNullElse(followers.remove(id), List.of());
+    count--;
+    bytesAtHand -= atHand.remove(id) instanceof Dated held ? held.publication().packetBytes(1) : 0;
+    if (line.ids.isEmpty()) {
+      byGroup.remove(group);
+    }
+    var free =
+        line.followers.headMap(
+            line.ids.isEmpty() ? Long.MAX_VALUE : line.ids.firstEntry().getValue());
+    List<Inbox.Owed> freed = free.values().stream().flatMap(List::stream).toList();
+    free.clear();
     followerBytes -= freed.stream().mapToLong(Inbox.Owed::bytes).sum();
     return freed;
   }
@@ -111,7 +137,7 @@ final class Postponed {
 
   /** Oldest first. */
   Set<String> of(String group) {
-    return byGroup.get(group) instanceof Set<String> ids ? ids : Set.of();
+    return byGroup.get(group) instanceof Line line ? line.ids.keySet() : Set.of();
   }
 
   long bytes() {
@@ -119,23 +145,33 @@ final class Postponed {
   }
 
   Stream<Publication> followers() {
-    return followers.values().stream()
+    return byGroup.values().stream()
+        .flatMap(line -> line.followers.values().stream())
         .flatMap(List::stream)
         .map(each -> each.dated().publication());
   }
 
-  /** Without those of QoS 0. */
+  /** By the id that they come after, and without those of QoS 0. */
   Map<String, List<Inbox.Owed>> copyFollowers() {
-    Map<String, List<Inbox.Owed>> copy = new HashMap<>(followers);
-    copy.replaceAll((_, all) -> all.stream().filter(each -> each.qos() > 0).toList());
+    Map<String, List<Inbox.Owed>> copy = new HashMap<>();
+    for (Line line : byGroup.values()) {
+      long next = Long.MAX_VALUE;
+      for (var id : line.ids.reversed().entrySet()) {
+        line.followers.subMap(id.getValue(), next).values().stream()
+            .flatMap(List::stream)
+            .filter(each -> each.qos() > 0)
+            .forEach(each -> copy.computeIfAbsent(id.getKey(), _ -> new ArrayList<>()).add(each));
+        next = id.getValue();
+      }
+    }
     return copy;
   }
 
   Map<String, List<String>> copy() {
     Map<String, List<String>> copy = new HashMap<>();
     lacking.forEach((id, group) -> copy.computeIfAbsent(group, _ -> new ArrayList<>()).add(id));
-    byGroup.forEach(
-        (group, ids) -> copy.computeIfAbsent(group, _ -> new ArrayList<>()).addAll(ids));
+    byGroup.forEach((group, line) ->
+        copy.computeIfAbsent(group, _ -> new ArrayList<>()).addAll(line.ids.keySet()));
     return copy;
   }
 }

@@ -57,12 +57,12 @@ final class Refill {
     Map<Session, Set<String>> takers = new HashMap<>();
     for (Session session : sessions.all()) {
       if (!session.inbox.isBehind() && session.postponed.groups().contains(group)) {
-        takers.put(session, Set.copyOf(session.postponed.of(group)));
+        takers.put(session, new HashSet<>(session.postponed.of(group)));
       }
     }
     var _ =
         groups
-            .log(group, message -> offer(message, takers.keySet()))
+            .log(group, message -> offer(message, takers))
             .thenAccept(failure -> {
               reading.remove(group);
               if (failure.isEmpty()) {
@@ -75,11 +75,12 @@ final class Refill {
   /**
    * A session that is full again takes no more of this reading, or it would get them out of order.
    */
-  private static void offer(KeptMessage message, Set<Session> takers) {
-    if (takers.stream()
-        .anyMatch(each -> each.postponed.of(message.group()).contains(message.id()))) {
-      Envelope.unwrap(message)
-          .ifPresent(fresh -> takers.removeIf(session -> !session.refill(fresh, message.id())));
+  private void offer(KeptMessage message, Map<Session, Set<String>> takers) {
+    String id = message.id();
+    if (takers.keySet().stream().anyMatch(each -> each.postponed.of(message.group()).contains(id))
+        && Envelope.unwrap(message).orElse(null) instanceof Publication fresh) {
+      takers.values().forEach(sought -> sought.remove(id));
+      takers.keySet().removeIf(session -> !session.refill(new Dated(fresh, clock.getAsLong()), id));
     }
   }
 }

@@ -158,8 +158,13 @@ final class Session {
   }
 
   /** Takes a kept message if it has postponed it. Returns false if it still has no room. */
-  boolean refill(Publication publication, String id) {
+  boolean refill(Dated message, String id) {
+    Publication publication = message.publication();
     if (!postponed.of(publication.group()).contains(id)) {
+      return true;
+    }
+    if (postponed.isBehindAFollower(publication.group(), id)) {
+      postponed.hold(id, message);
       return true;
     }
     if (!inbox.hasRoomFor(publication)) {
@@ -180,7 +185,7 @@ final class Session {
       Optional<Dated> held = postponed.atHand(id);
       Optional<Publication> left = held.flatMap(message -> message.at(nowMs));
       if ((held.isEmpty() && !sought.contains(id))
-          || (left.isPresent() && !refill(left.get(), id))) {
+          || (left.isPresent() && !refill(new Dated(left.get(), nowMs), id))) {
         break;
       }
       lost |= held.isEmpty() && postponed.noteLacking(group, id);

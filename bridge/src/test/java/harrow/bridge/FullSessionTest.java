@@ -54,6 +54,21 @@ class FullSessionTest extends Rig {
   }
 
   @Test
+  void itKeepsItsPlaceThoughTheLogHasAnotherOrder() {
+    say(STORED + "8206 0001 000167 01 e000");
+    fill();
+    int end = disk.size();
+    for (int i = 0; i < 6; i += 2) {
+      disk.add(
+          end, kept("c" + i + ".1", new Payload.Text("<" + i + ">"), true, Duration.ofHours(1)));
+      broker.on(new KeptEvent.Arrived(disk.get(end), ""));
+      deliver("<" + (i + 1) + ">");
+    }
+
+    assertThat(readAll(400, _ -> {})).containsSubsequence(numbers(6));
+  }
+
+  @Test
   void aLocalTopicDoesNotWait() {
     say(STORED + "8206 0001 000167 01 e000");
     fill();
