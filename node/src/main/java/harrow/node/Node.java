@@ -31,6 +31,7 @@ import java.io.PrintStream;
 import java.nio.channels.Selector;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
@@ -38,6 +39,9 @@ import java.util.stream.Stream;
 
 /** Puts a node together, runs it until the process is told to end, and takes it apart. */
 public final class Node {
+  /** A restart has 10 s to heal, so on a slow or crowded core the drill is cut short. */
+  private static final long DRILL_MS = 4000;
+
   private Node() {}
 
   /**
@@ -243,8 +247,10 @@ public final class Node {
   private static void warmUp() {
     if (Boolean.getBoolean("harrow.drill")) {
       Log lost = new Log(new PrintStream(OutputStream.nullOutputStream(), true, UTF_8));
-      Drill.run(lost::record);
-      Compilers.awaitIdle();
+      long endNs = System.nanoTime() + Long.getLong("harrow.drill.ms", DRILL_MS) * 1_000_000;
+      BooleanSupplier hasTime = () -> System.nanoTime() - endNs < 0;
+      Drill.run(lost::record, hasTime);
+      Compilers.awaitIdle(hasTime);
     }
   }
 

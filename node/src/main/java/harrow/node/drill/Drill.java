@@ -11,6 +11,7 @@ import harrow.protocol.api.Event;
 import harrow.protocol.congestion.UplinkRate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -48,11 +49,13 @@ public final class Drill {
   private final List<Engine.Settings> settings = new ArrayList<>();
   private final List<Recruit> recruits = new ArrayList<>();
   private final Consumer<Event> log;
+  private final BooleanSupplier hasTime;
   private long nowUs;
   private int sent;
 
-  private Drill(Consumer<Event> log) {
+  private Drill(Consumer<Event> log, BooleanSupplier hasTime) {
     this.log = log;
+    this.hasTime = hasTime;
     CertificateAuthority ca = CertificateAuthority.create(entropy);
     for (int i = 0; i < NODES; i++) {
       Identity identity = ca.issue("recruit." + i, List.of("*"), entropy);
@@ -64,9 +67,9 @@ public final class Drill {
     }
   }
 
-  /** Takes most of a second. Returns whether every fault and heal led to its views. */
-  public static boolean run(Consumer<Event> log) {
-    return new Drill(log).play();
+  /** Takes most of a second, and stops once it has no time. Returns whether every fault and heal led to its views. */
+  public static boolean run(Consumer<Event> log, BooleanSupplier hasTime) {
+    return new Drill(log, hasTime).play();
   }
 
   private boolean play() {
@@ -84,11 +87,11 @@ public final class Drill {
   private boolean regroup(Predicate<Recruit> isCutOff) {
     ground.split(recruits, isCutOff);
     long untilUs = nowUs + PATIENCE_US;
-    while (!isRegrouped() && nowUs < untilUs) {
+    while (!isRegrouped() && nowUs < untilUs && hasTime.getAsBoolean()) {
       step();
     }
     boolean regrouped = isRegrouped();
-    for (untilUs = nowUs + CALM_US; nowUs < untilUs; ) {
+    for (untilUs = nowUs + CALM_US; nowUs < untilUs && hasTime.getAsBoolean(); ) {
       step();
     }
     return regrouped;
