@@ -7,6 +7,8 @@
 **Fix.** Nor does it run ahead of a suspect child whose link has been overrun in the last 5 s (O8). On simulated time the most that the site lacked under twelve seeds fell from 654 to 354 kB. That is still many seconds of such a link, so its key is late ([B176](B176-site-outrun.md)).
 *Cost:* if a link is cut within 5 s of being overrun, that group numbers no more than 24 KiB until the verdict.
 
+One run in some hundreds still ran 672 kB ahead, by couriers, while the link queued for just under the 1.15 s that stopped them. A queue of a fade now does.
+
 **Test.** `OutrunInManyGroupsTest`.
 
 **Found by** a tester.

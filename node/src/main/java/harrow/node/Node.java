@@ -31,10 +31,10 @@ import java.io.PrintStream;
 import java.nio.channels.Selector;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /** Puts a node together, runs it until the process is told to end, and takes it apart. */

@@ -67,7 +67,10 @@ public final class Drill {
     }
   }
 
-  /** Takes most of a second, and stops once it has no time. Returns whether every fault and heal led to its views. */
+  /**
+   * Takes most of a second, and stops once it has no time. Returns whether every fault and heal led
+   * to its views.
+   */
   public static boolean run(Consumer<Event> log, BooleanSupplier hasTime) {
     return new Drill(log, hasTime).play();
   }

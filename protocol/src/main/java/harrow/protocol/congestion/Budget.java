@@ -139,6 +139,11 @@ public final class Budget {
     return backlogUs() < BURST_US;
   }
 
+  /** Whether it has shown a limit so low that a site's probes and greetings alone can fill it. */
+  public boolean isNarrow() {
+    return controller.isLimited() && controller.capacity() < 4 * Promised.LEAST_UPLINK_RATE;
+  }
+
   /** Whether the uplink has shown a limit, and is at it. */
   public boolean isFull() {
     return controller.isLimited() && !hasSpare();

@@ -12,9 +12,11 @@ import harrow.protocol.link.Links;
 import harrow.protocol.metered.QuietEdges;
 import harrow.protocol.session.TokenBucket;
 import harrow.protocol.station.Station;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -37,12 +39,15 @@ final class Backbone {
   /** The last pulse that was heard of a root that then fell silent. It may have been a lie. */
   private record Grave(long pulse, long dugUs) {}
 
+  private record Told(long root, long atUs) {}
+
   private final Station station;
   private final QuietEdges quiet;
   private final Neighbours neighbours;
   private final Links links;
   private final long me;
   private final Set<Link> children = new LinkedHashSet<>();
+  private final Map<Link, Told> told = new HashMap<>();
   private final LinkedHashMap<Long, Grave> graves = new LinkedHashMap<>();
 
   /** V15: a false root may pulse as fast as it likes. Children then hear only the latest. */
@@ -103,8 +108,8 @@ final class Backbone {
       onBeacon(from, beacon);
     } else if (beacon.root() < root ? !isBuried(beacon) : newer && isStale()) {
       adopt(from, beacon);
-    } else if (beacon.root() > root
-        || (beacon.root() == root && beacon.pulse() < pulse && !beacon.toParent())) {
+    } else if ((beacon.root() > root || (sameRoot && beacon.pulse() < pulse && !beacon.toParent()))
+        && !wasJustTold(from)) {
       tell(from);
     }
   }
@@ -163,11 +168,20 @@ final class Backbone {
     }
   }
 
+  /** Every answer and reply would otherwise draw another, just when a heal fills the uplinks. */
+  private boolean wasJustTold(Link link) {
+    return link.isFar()
+        && told.get(link) instanceof Told last
+        && last.root == root
+        && station.nowUs() - last.atUs < GOSSIP_US;
+  }
+
   private boolean isStale() {
     return station.nowUs() - pulsedUs >= STALE_US;
   }
 
   void onReset(Link link) {
+    told.remove(link);
     children.remove(link);
     quiet.onReset(link);
     if (link == parent) {
@@ -179,7 +193,7 @@ final class Backbone {
   }
 
   void onAnswer(Link link) {
-    if (!needsNoGossip(link) && neighbours.contains(link)) {
+    if (!needsNoGossip(link) && neighbours.contains(link) && !wasJustTold(link)) {
       gossipTo(link);
     }
   }
@@ -220,8 +234,9 @@ final class Backbone {
           .toList()
           .forEach(this::tell);
     }
-    if (station.agenda.due(gossipUs + (isSettled() ? 2 * GOSSIP_US : GOSSIP_US / 4))) {
+    if (station.agenda.due(gossipUs + gossipGapUs())) {
       gossipUs = station.nowUs();
+      told.values().removeIf(last -> gossipUs - last.atUs >= GOSSIP_US);
       if (links.budget().hasSpare()) {
         gossip();
       }
@@ -229,6 +244,11 @@ final class Backbone {
     boolean changed = moved;
     moved = false;
     return changed;
+  }
+
+  /** All of a site's nodes lose the root together, and each would take the same room for spare. */
+  private long gossipGapUs() {
+    return isSettled() ? 2 * GOSSIP_US : links.budget().isNarrow() ? GOSSIP_US : GOSSIP_US / 4;
   }
 
   /** A parent or a child has nothing to learn while pulses come. */
@@ -288,6 +308,7 @@ final class Backbone {
 
   private void tell(Link link) {
     boolean stands = children.contains(link) && !isStale() && (standing || quiet.isQuiet(link));
+    told.put(link, new Told(root, station.nowUs()));
     new Beacon(root, pulse, link == parent, stands).sendTo(link);
   }
 

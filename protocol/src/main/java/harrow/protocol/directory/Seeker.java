@@ -3,6 +3,7 @@ package harrow.protocol.directory;
 import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.station.Agenda.SECOND;
 
+import harrow.protocol.congestion.UplinkRate;
 import harrow.protocol.directory.Neighbours.Entry;
 import harrow.protocol.link.Links;
 import harrow.protocol.station.Agenda;
@@ -23,6 +24,11 @@ final class Seeker {
 
   /** A split silences many neighbours at once, just when the uplinks have most to do. */
   private static final long RESERVE_GAP_US = 3 * SECOND;
+
+  /**
+   * Bytes a second. A meeting costs about a kilobyte, and all should fit in a quarter of a second.
+   */
+  private static final int RATE_PER_DIAL = 4000;
 
   /** By then two dials over UDP have had time to be answered. */
   private static final long TCP_AFTER_US = 3 * SECOND;
@@ -75,10 +81,7 @@ final class Seeker {
     long nowUs = station.nowUs();
     if (station.agenda.due(dialUs)) {
       // All are dialled at the start, and after 1, 3 and 7 s.
-      neighbours
-          .where(entry -> entry.isLasting() && neighbours.linkOf(entry) == null)
-          .toList()
-          .forEach(this::probe);
+      dialUnmet();
       dialUs = nowUs - startedUs > ROUND_US ? NEVER : 2 * nowUs - startedUs + SECOND;
       station.agenda.wakeAt(dialUs);
     }
@@ -91,6 +94,22 @@ final class Seeker {
       }
     }
     station.agenda.wakeAt(busy ? lookUs : NEVER);
+  }
+
+  /** A thin uplink leaves most remembered peers to their turn, since one is enough to join by. */
+  private void dialUnmet() {
+    UplinkRate rate = links.budget().uplinkRate();
+    boolean sparing =
+        rate.isKnown()
+            && (dialUs == startedUs
+                || links.all().stream().anyMatch(link -> link.isFar() && link.isLively()));
+    double affordable = sparing ? rate.bytesPerSecond() / RATE_PER_DIAL : Double.MAX_VALUE;
+    for (Entry entry : neighbours.where(Entry::isLasting).toList()) {
+      boolean optional = !entry.isGiven() && !isLocal(entry);
+      if ((!optional || affordable-- > 0) && neighbours.linkOf(entry) == null) {
+        probe(entry);
+      }
+    }
   }
 
   private void serve(List<Entry> sought, boolean settled) {

@@ -17,7 +17,8 @@ public sealed interface LoadFrame extends Frame.ForGroup {
         new Kind(3, Behind.class, in -> new Behind(in.text(), in.id(), in.number())),
         new Kind(4, HeldBack.class, in -> HeldBack.read(in.text(), in)),
         new Kind(5, Full.class, in -> new Full(in.text())),
-        new Kind(6, TakeRoot.class, in -> new TakeRoot(in.text())));
+        // 6 was a nomination for some later view, on which this version must not act at once.
+        new Kind(7, TakeRoot.class, in -> new TakeRoot(in.text())));
   }
 
   private static int readPlace(Reader in) {
@@ -78,8 +79,6 @@ public sealed interface LoadFrame extends Frame.ForGroup {
   /** Down the tree: it holds more members than a view can list, so its newcomers must wait. */
   record Full(String group) implements LoadFrame {}
 
-  /**
-   * From a root to a head, and on through its site: my uplink is thin, so you should outrank me.
-   */
+  /** From a root to a head, and on through its site: my uplink is thin, so outrank me now. */
   record TakeRoot(String group) implements LoadFrame {}
 }

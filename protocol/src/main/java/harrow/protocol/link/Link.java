@@ -576,8 +576,12 @@ public final class Link implements Channel {
     sessions.close();
   }
 
+  public long heardUs() {
+    return sessions.heardUs();
+  }
+
   long usedUs() {
-    return Math.max(sessions.heardUs(), reachability.probedUs());
+    return Math.max(heardUs(), reachability.probedUs());
   }
 
   Status.Peer status() {

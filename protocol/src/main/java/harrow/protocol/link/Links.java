@@ -330,12 +330,17 @@ public final class Links {
     if (station.nowUs() - corroboratedUs > gapUs) {
       corroboratedUs = station.nowUs();
       for (Link link : all()) {
-        if ((link.isWatched() && !link.watch.beatsOften())
+        if ((link.isWatched() && !link.watch.beatsOften() && !hasOutlived(link, suspect))
             || (!suspect.isFar() && isNearby(link))) {
           link.probe();
         }
       }
     }
+  }
+
+  /** Such a link has not shared the suspect's fate, and where probes cost, that will do. */
+  private static boolean hasOutlived(Link link, Link suspect) {
+    return link.isCongested() && link.hasAnswered(suspect.watch.detector.waitingSinceUs());
   }
 
   /**

@@ -142,7 +142,7 @@ final class Prober {
     long nowUs = agenda.nowUs();
     boolean dials =
         sessions.dialAtUs(link.longRttUs()) <= nowUs
-            && (sessions.isUseless() || !link.isFar() || links.uplink.redials.take(nowUs))
+            && (sessions.isUseless() || !link.isFar() || mayRedial(nowUs))
             && links.mayDial(link);
     if (dials) {
       dial(link.route.address(), briefly);
@@ -154,6 +154,12 @@ final class Prober {
     if (sessions.current() instanceof Session session) {
       sender.sendProbe(session, link.stream());
     }
+  }
+
+  /** All who miss a node dial it at once, and on a thin way in its site's roll call would wait. */
+  private boolean mayRedial(long nowUs) {
+    return (!link.isPeerLimited() || sessions.isIgnored(nowUs, Promised.SPLIT_US))
+        && links.uplink.redials.take(nowUs);
   }
 
   long probeAtUs() {

@@ -34,6 +34,14 @@ final class Repeats {
     }
   }
 
+  /** For a path whose spaced receipts would put a repair off by a second or more (L5). */
+  void addOnce(Outbound.Sent sent, long dueUs) {
+    if (!sent.repeated) {
+      sent.repeated = true;
+      queue.add(new Repeat(sent, dueUs));
+    }
+  }
+
   /** The one to send now, if any. One that has just gone need not go again in the same packet. */
   Outbound.@Nullable Sent due(Agenda agenda) {
     while (queue.peek() instanceof Repeat next) {

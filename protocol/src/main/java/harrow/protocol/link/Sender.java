@@ -8,6 +8,7 @@ import harrow.protocol.api.Counter;
 import harrow.protocol.api.Protocol;
 import harrow.protocol.congestion.Budget;
 import harrow.protocol.congestion.UplinkController;
+import harrow.protocol.path.PathEstimator;
 import harrow.protocol.session.Session;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Promised;
@@ -217,7 +218,8 @@ final class Sender {
     int limit =
         careful ? Promised.LEAST_DATAGRAM_BYTES : Math.min(path.mtu.bytes(), suitableBytes());
     releaseNotes(stream);
-    begin(stream, overdue, false, false);
+    // A prompt receipt is cheaper than the repeat that would follow without it.
+    begin(stream, overdue || (urgentUs > chunksUs && hasSlowReceipts()), false, false);
     int headerBytes = out.size();
     fill(stream, stream.expressOut, limit);
     fill(stream, stream.controlOut, limit);
@@ -275,6 +277,9 @@ final class Sender {
       if (deservesRepeats(stream, sent)) {
         // The lane is in order, so whatever is lost ahead of it holds it up too.
         lane.forEachOpen(open -> stream.repeats.add(open, agenda.nowUs()));
+      } else if (isShortAndUrgent(stream, sent) && hasSlowReceipts()) {
+        long dueUs = agenda.nowUs() + path.estimator().longRttUs() + 2 * PathEstimator.JITTER_US;
+        lane.forEachOpen(open -> stream.repeats.addOnce(open, dueUs));
       } else if (deservesCopy(sent)) {
         if (sent.urgency.takesMessageLane()) {
           stream.copies.addLast(sent);
@@ -285,11 +290,20 @@ final class Sender {
     }
   }
 
-  private boolean deservesRepeats(Stream stream, Outbound.Sent sent) {
+  /** Unless this uplink is narrow too, when a repeat would mostly chase a frame that is queued. */
+  private boolean hasSlowReceipts() {
+    return path.gapUs() > Promised.FADE_US / 4 && !uplink.budget.isNarrow();
+  }
+
+  private static boolean isShortAndUrgent(Stream stream, Outbound.Sent sent) {
     return sent.urgency == Urgency.URGENT
-        && path.estimator().minRttUs() > Repeats.LONG_RTT_US
-        && uplink.isLossy(agenda.nowUs())
         && stream.controlOut.inFlightBytes() + stream.controlOut.queuedBytes() <= Repeats.MAX_BYTES;
+  }
+
+  private boolean deservesRepeats(Stream stream, Outbound.Sent sent) {
+    return isShortAndUrgent(stream, sent)
+        && path.estimator().minRttUs() > Repeats.LONG_RTT_US
+        && uplink.isLossy(agenda.nowUs());
   }
 
   /** L4: a second copy costs less than the round trip that it saves, if the budget has room. */

@@ -223,14 +223,18 @@ final class Watch {
   }
 
   /**
-   * A fade may end on a longer route, which adds to the gap. A busy link does not wait to see: many
-   * messages would wait at every cut, to save one rekey at a rare coincidence.
+   * A fade may end on a longer route, which adds to the gap. On a busy link that gap runs from the
+   * last beat that the fade spared to the first that has come the longest way, or the next.
    */
   private long reroutingUs() {
-    long detourUs = (Promised.LONGEST_RTT_US - path.estimator().minRttUs()) / 2;
-    return path.isFar() && peerBeatUs > BeatInterval.BUSY_US
-        ? AWAITED_US + Promised.FADE_US + detourUs
-        : 0;
+    if (!path.isFar()) {
+      return 0;
+    }
+    long beatsUs =
+        peerBeatUs > BeatInterval.BUSY_US
+            ? AWAITED_US - path.estimator().minRttUs() / 2
+            : 2 * peerBeatUs;
+    return beatsUs + Promised.FADE_US + Promised.LONGEST_RTT_US / 2;
   }
 
   /** Whether the peer promises beats, and about as often as our own trees need. */

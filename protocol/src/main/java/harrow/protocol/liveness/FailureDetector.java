@@ -182,7 +182,9 @@ public final class FailureDetector {
       return deaf ? heardUs : Math.min(heartbeatAtUs, overdueAtUs());
     }
     long denseUs = lastAskedUs + terms.spacingUs;
-    long sparseUs = lastAskedUs + (terms.toleranceUs + terms.oneWayUs) / PARTS;
+    // These bring the verdict no nearer, so a congested path spaces them as it does its receipts.
+    long sparseUs =
+        lastAskedUs + Math.max((terms.toleranceUs + terms.oneWayUs) / PARTS, terms.ackDelayUs);
     long wantedUs =
         unanswered <= BY_CHANCE
             ? denseUs

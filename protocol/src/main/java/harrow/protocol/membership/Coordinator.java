@@ -259,7 +259,7 @@ final class Coordinator {
     }
     // A root that lacks the sequencer has looked for it in vain, whoever had the verdict. But the
     // best of the view has let go of it by choice (T4), and must give it the time to follow.
-    if (alarms.named().intersects(unheard) || (unheard.get(view.sequencer()) && view.me() > 0)) {
+    if (alarms.named().intersects(unheard) || (unheard.get(view.sequencer()) && !tree.isBest())) {
       return true;
     }
     boolean calm = summary.need() == Need.NONE;

@@ -173,9 +173,6 @@ final class Seat implements Surroundings {
     }
     unlisted.onFrame(from, frame);
     cap.onFrame(from, frame);
-    if (frame instanceof RollCallFrame.Call call) {
-      overlay.handover.onCall(call.cause());
-    }
     switch (frame) {
       case TreeFrame treeFrame -> receiver.receive(from, treeFrame);
       case LoadFrame loadFrame -> loads.receive(from, loadFrame);
@@ -349,7 +346,7 @@ final class Seat implements Surroundings {
       candidacy.rankAsJoiner(overlay.uplinkClass());
       overlay.greeter.greetNeighbours();
     }
-    if (!rekey.isUnderWay() && mayTakeOver(view) && tree.parentLink() instanceof Link parent) {
+    if (!rekey.isUnderWay() && tree.outranksItsRoot() && tree.parentLink() instanceof Link parent) {
       latecomers.letGo(parent);
     }
     reviewParent();
@@ -383,7 +380,7 @@ final class Seat implements Surroundings {
       if (cause != null && cap.refuses(summary) && (cause == Cause.MERGE || cause == Cause.JOIN)) {
         cause = null;
       }
-      if (cause != null) {
+      if (cause != null && !overlay.handover.yields(cause)) {
         station.counters.add(Counter.VIEWS_STALLED, cause == Cause.STALL ? 1 : 0);
         attendance.onCall(summary);
         if (cause != Cause.LOSS || !rekey.decideEarlyCall(summary)) {
@@ -399,12 +396,6 @@ final class Seat implements Surroundings {
     }
     unlisted.poll();
     credentials.poll();
-  }
-
-  /** T4. A nominee is in no hurry, and lets the view that has raised its rank reach everybody. */
-  private boolean mayTakeOver(@Nullable View view) {
-    return tree.outranksItsRoot()
-        && (view == null || view.isSettled() || !overlay.handover.isNominated());
   }
 
   /** V19: a parent that is not in the view may never call, nor let anybody else. */

@@ -55,7 +55,7 @@ public final class SiteWatch implements Service {
 
   @Override
   public void onAnswer(Link link) {
-    if (link.isMetered()) {
+    if (joinsSites(link)) {
       metered.add(link);
     }
   }
@@ -68,10 +68,10 @@ public final class SiteWatch implements Service {
   @Override
   public void onFrame(Link from, Frame frame) {
     switch (frame) {
-      case Sentry named when from.isMetered() -> farSentries.put(from, named.sentry());
+      case Sentry named when joinsSites(from) -> farSentries.put(from, named.sentry());
       case Sentry named when from.speaksForSite() -> consider(named.sentry());
       case WatchSites request when !from.isBystander() -> duty.onRequest(from, request);
-      case InReach report when from.isMetered() -> duty.onReport(from, report);
+      case InReach report when joinsSites(from) -> duty.onReport(from, report);
       case InReach report when from == sentry && needed.containsKey(report.sentry()) ->
           inReach.put(report.sentry(), report.names());
       default -> {}
@@ -104,7 +104,7 @@ public final class SiteWatch implements Service {
     }
     List<Link> watched =
         metered.stream()
-            .filter(link -> link.isMetered() && link.isWatched() && !link.isDown())
+            .filter(link -> joinsSites(link) && link.isWatched() && !link.isDown())
             .toList();
     if (station.nowUs() - electedUs >= Agenda.SECOND) {
       elect(!watched.isEmpty());
@@ -134,11 +134,7 @@ public final class SiteWatch implements Service {
   private void elect(boolean wanted) {
     electedUs = station.nowUs();
     List<Link> near =
-        wanted
-            ? links.nearbyBut(null).stream()
-                .filter(link -> link.speaksForSite() && !link.isMetered())
-                .toList()
-            : List.of();
+        wanted ? links.nearbyBut(null).stream().filter(Link::speaksForSite).toList() : List.of();
     Link best =
         near.stream()
             .min(Comparator.comparing(Link::name))
@@ -154,12 +150,17 @@ public final class SiteWatch implements Service {
     near.forEach(link -> said.tell(link, "sentry", new Sentry(sentryContact())));
   }
 
+  /** One that is near only by vote beats as seldom as a metered one, but may lead to a sentry. */
+  private static boolean joinsSites(Link link) {
+    return link.isMetered() && link.isFar();
+  }
+
   private Contact sentryContact() {
     return sentry == null ? station.contact() : sentry.contact();
   }
 
   private boolean isVouchedFor(Link link) {
-    if (!link.isMetered()
+    if (!joinsSites(link)
         || duty.watches(link)
         || !(farSentries.get(link) instanceof Contact theirs)) {
       return false;

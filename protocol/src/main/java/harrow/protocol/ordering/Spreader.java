@@ -144,12 +144,18 @@ final class Spreader {
     boolean bypassed = follower.entrusted > follower.acknowledged() && link.wasLatelyOverrun();
     // The first late receipts make the link more patient, by up to the jitter that it allows.
     return agenda.nowUs() - follower.overrunUs < PathEstimator.JITTER_US
-        || ((follower.overrun || bypassed) && hasDeepQueue(link) && lacksMuch(follower));
+        || (((follower.overrun && hasDeepQueue(link)) || (bypassed && queuesLong(link)))
+            && lacksMuch(follower));
   }
 
   /** Mere loss makes receipts overdue too, and a long path must be kept full through that. */
   private static boolean hasDeepQueue(Link link) {
     return link.longRttUs() > link.minRttUs() + Promised.LONGEST_RTT_US + Promised.FADE_US;
+  }
+
+  /** No window holds couriers back, so less of a queue must stop them. */
+  private static boolean queuesLong(Link link) {
+    return link.longRttUs() > link.minRttUs() + Promised.FADE_US;
   }
 
   private int weightAfter(long position) {

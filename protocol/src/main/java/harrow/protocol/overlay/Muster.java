@@ -260,14 +260,19 @@ public final class Muster {
           offers.invite(target.link);
         }
         found.set(
-            roster.indexOf(target.member),
-            !agenda.due(target.foundUs + patienceUs(target.link.longRttUs())));
+            roster.indexOf(target.member), !agenda.due(target.foundUs + patienceFor(target.link)));
       }
     }
   }
 
   private boolean isNeighbour(Link link) {
     return tree.child(link) != null || tree.edge(link) != null;
+  }
+
+  /** On a congested way in, its reply queues behind everybody's probes of whoever is lost here. */
+  private long patienceFor(Link invited) {
+    return patienceUs(invited.longRttUs())
+        + (links.budget().isNarrow() ? Promised.DEEPEST_QUEUE_US / 2 : 0);
   }
 
   /** For one that is invited to find its own parent silent, attach and report. */

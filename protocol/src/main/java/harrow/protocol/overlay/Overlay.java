@@ -45,6 +45,7 @@ public final class Overlay {
   /** A view has been installed, in which this member has that shape of neighbours. */
   public void reshape(long view, Roster roster, Shape shape) {
     tree.rerank(shape.me().rank(), shape.me().equals(shape.root()));
+    handover.onView();
     offers.withdrawAll(roster);
     selector.reshape(shape);
     flattener.reshape(roster, shape);

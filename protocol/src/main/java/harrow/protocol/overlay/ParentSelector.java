@@ -306,7 +306,8 @@ public final class ParentSelector {
                 shape.betters(),
                 taken == null || links.isSiteBroken() ? Sweep.depth(links) : 0,
                 Sweep.MAX_TARGETS));
-    all.removeIf(member -> ruledOut.contains(links.to(member.contact())));
+    all.removeIf(
+        member -> member.rank() > tree.rank() || ruledOut.contains(links.to(member.contact())));
     String site = shape.me().contact().site();
     if (leaversWay instanceof Place way
         && all.stream().anyMatch(member -> way.depthOf(member.rank()) >= 0)

@@ -7,6 +7,7 @@ import harrow.protocol.frame.LoadFrame.TakeRoot;
 import harrow.protocol.frame.RollCallFrame.Cause;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
+import harrow.protocol.roster.Rank;
 import harrow.protocol.roster.UplinkClass;
 import harrow.protocol.station.Promised;
 import harrow.protocol.station.Station;
@@ -14,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Moves a group's root off an uplink that has proved thin, although nobody has declared it so (T1).
- * The root nominates the child's site that has measured the most, whose members then outrank all
- * others from the next merge on.
+ * In place of calling a merge, the root nominates the child that has measured the most. That
+ * outranks all others at once, so the tree turns over and it makes the view.
  *
  * <p>One site rises, and none sinks. Thin sites learn that they are thin only once they are loaded,
  * so a root that stood back would be followed by the next thin one.
@@ -31,11 +32,10 @@ public final class RootHandover {
   private final Links links;
   private final Tree tree;
   private long pressedUs = LONG_AGO;
-  private long askedUs = LONG_AGO;
-  private @Nullable Link nominee;
+  private long yieldsUntilUs = LONG_AGO;
+  private long viewUs = LONG_AGO;
   private boolean inUse;
   private boolean nominated;
-  private boolean accepted;
 
   RootHandover(Station station, Links links, Tree tree) {
     this.station = station;
@@ -51,15 +51,37 @@ public final class RootHandover {
     inUse |= viewHasMessages;
     long nowUs = station.nowUs();
     pressedUs = station.agenda.pressure() > 0 ? nowUs : pressedUs;
-    if (!inUse || nominated || !tree.isRoot() || !isThin() || nowUs - askedUs < Promised.SPLIT_US) {
-      return;
-    }
-    // The same child is asked until it has taken over, since it may have been moving the last time.
-    nominee = nominee != null && tree.child(nominee) != null ? nominee : betterChild();
-    if (nominee != null && !nominee.isFlooded()) {
-      askedUs = nowUs;
+  }
+
+  /** Whether the group has carried a message. */
+  public boolean isInUse() {
+    return inUse;
+  }
+
+  void onView() {
+    viewUs = station.nowUs();
+  }
+
+  /**
+   * This root would call the roll now. Returns whether to leave that to a nominee. A handover after
+   * the view would take a second one. A split has time for two more round trips only if they are
+   * short, and it is worth them only in a run of faults, under which a thin root falls ever further
+   * behind.
+   */
+  public boolean yields(Cause cause) {
+    long nowUs = station.nowUs();
+    boolean troubled = nowUs - viewUs < Promised.SPLIT_US && tree.spanUs() < Promised.FADE_US / 2;
+    if (cause != Cause.MERGE && cause != Cause.AGE && !(cause == Cause.LOSS && troubled)) {
+      return false;
+    } else if (inUse
+        && !nominated
+        && nowUs - yieldsUntilUs > Promised.HEAL_US
+        && isThin()
+        && betterChild() instanceof Link nominee) {
+      yieldsUntilUs = nowUs + Promised.FADE_US + 2 * tree.roundTripUs();
       new TakeRoot(tree.group()).sendTo(nominee);
     }
+    return !station.agenda.due(yieldsUntilUs);
   }
 
   /** A node that is short of processor time sees queues that are not in the network. */
@@ -89,6 +111,9 @@ public final class RootHandover {
   public void onNominated(Link from) {
     if (tree.edge(from) != null && !nominated) {
       nominated = true;
+      if (from.isFar()) {
+        tree.rerank(Rank.behind(UplinkClass.NOMINATED, tree.rank()), true);
+      }
       for (Tree.Child child : tree.children()) {
         if (!child.link.isFar()) {
           new TakeRoot(tree.group()).sendTo(child.link);
@@ -97,18 +122,8 @@ public final class RootHandover {
     }
   }
 
-  /** Taking over costs a second view, for which the deadline of a split has no time. */
-  public void onCall(Cause cause) {
-    accepted |= nominated && (cause == Cause.JOIN || cause == Cause.MERGE || cause == Cause.AGE);
-  }
-
-  /** Whether the group has carried a message. */
-  public boolean isInUse() {
-    return inUse;
-  }
-
   /** Whether this member ranks as a nominee from its next view on. */
   public boolean isNominated() {
-    return accepted;
+    return nominated;
   }
 }

@@ -193,6 +193,8 @@ final class Sweep {
       Target timed = target.timedBy.hasAnswered() ? target : target.timedBy;
       if (!target.hasAnswered() && !timed.link.wasJustGivenUp()) {
         long dueUs = timed.link.answerDueUs(timed.sinceUs, roundTripUs);
+        // One that has been heard meanwhile is there, so the first try was probably lost.
+        dueUs += timed.link.heardUs() > timed.sinceUs ? RETRY_US : 0;
         if (!agenda.due(Math.min(dueUs, timed.sinceUs + Promised.DEEPEST_QUEUE_US))) {
           agenda.wakeAt(agenda.nowUs() + WAVE_US);
           return true;

@@ -224,6 +224,11 @@ public final class Tree {
     return true;
   }
 
+  /** Whether this member outranks all the others of its view. */
+  public boolean isBest() {
+    return best;
+  }
+
   /** Whether a change of ranks has left the best member below a worse root (T4). */
   public boolean outranksItsRoot() {
     return best && parent != null && parent.lead != null && parent.place.root() > rank;

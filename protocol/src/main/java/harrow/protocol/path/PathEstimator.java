@@ -40,6 +40,10 @@ public final class PathEstimator {
   private long steadyMostUs;
   private int steadySamples;
 
+  // By how much both ways were last delayed, and the most that one sample has added to that.
+  private long riseUs;
+  private long stepUs;
+
   /** Until there is a sample, that is the round trip to reckon with. */
   public void assume(long roundTripUs) {
     if (!measured) {
@@ -93,10 +97,12 @@ public final class PathEstimator {
     }
   }
 
-  /** A queue rises and falls, and is seldom the same both ways. A longer route is, and stays so. */
+  /** A longer route comes at once, is the same both ways, and stays. Queues seldom do all three. */
   private boolean isLongerRoute(long nowUs, long backQueueUs) {
     long leastUs = Math.min(queueUs, backQueueUs);
     long mostUs = Math.max(queueUs, backQueueUs);
+    stepUs = leastUs < JITTER_US ? 0 : Math.max(stepUs, leastUs - riseUs);
+    riseUs = leastUs;
     steadyLeastUs = Math.min(steadyLeastUs, leastUs);
     steadyMostUs = Math.max(steadyMostUs, mostUs);
     if (steadySinceUs == NEVER || leastUs < JITTER_US || steadyMostUs - steadyLeastUs > JITTER_US) {
@@ -105,7 +111,9 @@ public final class PathEstimator {
       steadyMostUs = mostUs;
       steadySamples = 0;
     }
-    return ++steadySamples >= STEADY_SAMPLES && nowUs - steadySinceUs >= Promised.FADE_US;
+    return ++steadySamples >= STEADY_SAMPLES
+        && nowUs - steadySinceUs >= Promised.FADE_US
+        && 2 * stepUs >= steadyLeastUs;
   }
 
   public boolean isMeasured() {

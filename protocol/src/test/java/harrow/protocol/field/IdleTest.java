@@ -81,6 +81,16 @@ class IdleTest {
     assertThat(paid - said("relay")).as("bytes a day").isLessThan(10_000_000);
   }
 
+  @Test
+  @OpenBug(id = "B330", failsWith = "bytes a day")
+  void orWhileAMemberIsMissing() {
+    settle(Nat.NONE, 30);
+    town.getLast().sleep();
+    field.run(3 * MINUTE);
+
+    assertThat(paidPerDay(2 * MINUTE)).as("bytes a day").isLessThan(10_000_000);
+  }
+
   @ParameterizedTest
   @CsvSource({"NONE, 30", "ONE, 300", "BOTH, 150"})
   void itsSplitAndHealAreInTime(Nat nat, int oneWayMs) {
@@ -146,6 +156,10 @@ class IdleTest {
   private long paidPerDay(Nat nat, int oneWayMs, double loss, long forUs) {
     field.set(new Network.Weather(0, MS, loss, 0));
     settle(nat, oneWayMs);
+    return paidPerDay(forUs);
+  }
+
+  private long paidPerDay(long forUs) {
     long[] bytes = {0};
     for (Machine from : field.machines) {
       from.tap =

@@ -152,6 +152,30 @@ class SlowWifiTest {
     assertThat(Collections.max(bytes.values()) * 2 * 144).as("a day").isLessThan(10_000_000);
   }
 
+  @Test
+  void aMeteredCrewPaysForOneWatchHoweverManyGroupsItIsIn() {
+    field.nearUs = 6 * MS;
+    field.uplinkRates.put("crew", 32_000);
+    List<Machine> crew = crew("crew", true);
+    crew.forEach(machine -> machine.metered = true);
+    start(crew);
+    for (Machine machine : crew) {
+      hq.join(machine.name);
+      machine.join(machine.name);
+    }
+    field.run(3 * Field.MINUTE);
+    long[] bytes = {0};
+    for (Machine from : field.machines) {
+      from.tap = (to, sent) -> bytes[0] += from == hq || hq.isAt(to, from) ? sent.length + 28 : 0;
+    }
+
+    field.run(4 * Field.MINUTE);
+
+    assertThat(bytes[0] * 360).as("a day").isLessThan(10_000_000);
+    crew.getFirst().sleep();
+    field.awaitView(5 * SECOND, List.of(hq, crew.get(1), crew.get(2), crew.get(3)));
+  }
+
   private List<Machine> crew(String site, boolean hasSubnet) {
     List<Machine> crew = IntStream.range(0, 4).mapToObj(i -> field.add(site + i, site)).toList();
     crew.forEach(machine -> machine.pointToPoint = !hasSubnet);

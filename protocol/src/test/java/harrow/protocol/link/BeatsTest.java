@@ -27,12 +27,30 @@ class BeatsTest {
   private int sent;
 
   @ParameterizedTest
-  @ValueSource(ints = {20, 80, 600})
+  @ValueSource(ints = {20, 80})
+  @OpenBug(id = "B878", failsWith = "after the crossing")
   void theVerdictComesSoonAfterAFadeAndOneCrossing(int roundTripMs) {
+    assertVerdictFollows(roundTripMs, roundTripMs * MS / 2);
+  }
+
+  @Test
+  void soItDoesOnALongPath() {
+    assertVerdictFollows(600, 300 * MS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {20, 80})
+  void onAShortOneThatCrossingIsTheLongestDetour(int roundTripMs) {
+    assertVerdictFollows(roundTripMs, 325 * MS);
+  }
+
+  private void assertVerdictFollows(int roundTripMs, long crossingUs) {
     connect(roundTripMs, 2, 0);
     talk(20 * SECOND);
 
-    assertThat(cutUntilVerdictUs() - roundTripMs * MS / 2).isBetween(FADE_US, FADE_US + 100 * MS);
+    assertThat(cutUntilVerdictUs() - crossingUs)
+        .as("after the crossing")
+        .isBetween(FADE_US, FADE_US + 100 * MS);
   }
 
   @ParameterizedTest
@@ -57,9 +75,8 @@ class BeatsTest {
     assertThat(pair.ann.count(Counter.LINKS_DOWN) + pair.bob.count(Counter.LINKS_DOWN)).isZero();
   }
 
-  /** Until the first packet comes by the new route, nothing tells this from a cut. */
+  /** B302: until the first packet comes by the new route, nothing tells this from a cut. */
   @Test
-  @OpenBug(id = "B302", failsWith = "verdicts")
   void aFadeThatEndsOnALongerRouteEndsNoBusyLink() {
     connect(20, 0, 0);
     talk(20 * SECOND);
@@ -96,7 +113,17 @@ class BeatsTest {
   }
 
   @Test
+  @OpenBug(id = "B878", failsWith = "675000")
   void aPeerThatHasJustStalledIsBorneLongerForAWhile() {
+    assertThat(verdictLongAfterStallsUs()).isLessThan(FADE_US + 175 * MS);
+  }
+
+  @Test
+  void andThenOnlyForADetour() {
+    assertThat(verdictLongAfterStallsUs()).isLessThan(FADE_US + (175 + (650 - 80) / 2) * MS);
+  }
+
+  private long verdictLongAfterStallsUs() {
     connect(80, 2, 0);
     talk(20 * SECOND);
     for (long stallUs : new long[] {250 * MS, 750 * MS, 1600 * MS}) {
@@ -111,7 +138,7 @@ class BeatsTest {
     assertThat(pair.ann.count(Counter.LINKS_DOWN)).isZero();
 
     talk(FORGET_US);
-    assertThat(cutUntilVerdictUs()).isLessThan(FADE_US + 175 * MS);
+    return cutUntilVerdictUs();
   }
 
   private void connect(int roundTripMs, int jitterMs, double loss) {

@@ -16,6 +16,21 @@ class RepeatsTest {
 
   private final Pair pair = new Pair(1, new Network.Weather(ONE_WAY_US, 0, 0, 0));
 
+  /** B877. */
+  @Test
+  void aLostFrameOfARollCallDoesNotWaitForSpacedReceipts() {
+    Pair thin = new Pair(1, Network.Weather.calm(50 * MS));
+    long nowUs = thin.network.nowUs();
+    thin.bob.links.budget().controller.adopt(nowUs, 800, nowUs);
+    thin.network.run(3000 * MS);
+
+    thin.ann.loseLarge(1);
+    thin.ann.send(5, 400);
+    thin.network.run(350 * MS);
+
+    assertThat(thin.bob.heard).contains(5);
+  }
+
   @Test
   void itArrivesWithoutARoundTripMore() {
     // The uplink is known to lose packets.

@@ -23,21 +23,8 @@ class SweepTest {
 
   private final Entropy entropy = Entropy.seeded(Draw.seed(1));
   private final Network network = new Network(1, new Network.Weather(MS, 0, 0, 0));
-  private final Endpoint end =
-      new Endpoint(
-          network,
-          CertificateAuthority.create(entropy).issue("n0", List.of("*"), entropy),
-          contact(0, "base"),
-          contact(9, "base"),
-          1) {
-        @Override
-        public void onFrame(Link from, Reader bytes) {}
-
-        @Override
-        public byte[] preamble(Link to) {
-          return new byte[1];
-        }
-      };
+  private final CertificateAuthority authority = CertificateAuthority.create(entropy);
+  private final Endpoint end = endpoint(0, "base");
   private final Sweep sweep = new Sweep(end.station.agenda, end.links, "base");
 
   @Test
@@ -46,6 +33,36 @@ class SweepTest {
     assertThat(isAwaited(2, "valley")).isTrue();
     assertThat(isAwaited(3, "valley")).isFalse();
     assertThat(isAwaited(4, "ridge")).isTrue();
+  }
+
+  /** B876: one lost probe put a site out of its view. */
+  @Test
+  void oneThatIsHeardIsWaitedForUntilItHasBeenTriedAgain() {
+    Endpoint other = endpoint(1, "valley");
+    Link link = end.links.to(contact(1, "valley"));
+    link.probe();
+    network.run(2 * ROUND_TRIP_US);
+    network.cut(contact(0, "base").address(), link.contact().address());
+    assertThat(isAwaited(1, "valley")).isTrue();
+
+    other.links.to(contact(0, "base")).probe();
+    network.run(200 * MS);
+
+    end.station.agenda.moveTo(network.nowUs());
+    assertThat(sweep.isPending(ROUND_TRIP_US)).isTrue();
+  }
+
+  private Endpoint endpoint(int number, String site) {
+    var identity = authority.issue("n" + number, List.of("*"), entropy);
+    return new Endpoint(network, identity, contact(number, site), contact(9, "base"), number + 1) {
+      @Override
+      public void onFrame(Link from, Reader bytes) {}
+
+      @Override
+      public byte[] preamble(Link to) {
+        return new byte[1];
+      }
+    };
   }
 
   private boolean isAwaited(int number, String site) {

@@ -119,6 +119,18 @@ class PathEstimatorTest {
     assertThat(path.minRttUs()).isEqualTo(2 * ONE_WAY_US);
   }
 
+  /** B874. */
+  @Test
+  void norAreTheyOnceTheyStand() {
+    echoFor(SECOND, 0, 0);
+    for (long queueUs = 0; queueUs <= 600 * MS; queueUs += 60 * MS) {
+      echo(queueUs, queueUs);
+    }
+    echoFor(SECOND, 600 * MS, 600 * MS);
+
+    assertThat(path.queueUs()).isEqualTo(600 * MS);
+  }
+
   @Test
   void theAllowanceForReorderingFollowsJitterWithinABound() {
     echoFor(5 * SECOND, 0, 0);

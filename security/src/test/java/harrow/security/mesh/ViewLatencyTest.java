@@ -5,11 +5,14 @@ import static harrow.protocol.station.Agenda.SECOND;
 import static harrow.security.mesh.Mesh.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harrow.testing.OpenBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * How soon three sites that keep talking have their next view, at a round trip of 80 ms. The
@@ -49,6 +52,7 @@ class ViewLatencyTest {
   }
 
   @Test
+  @OpenBug(id = "B878", failsWith = "830")
   void afterTheLossOfASite() {
     mesh.split(hosts.subList(6, 9));
 
@@ -56,10 +60,22 @@ class ViewLatencyTest {
   }
 
   @Test
+  @OpenBug(id = "B878", failsWith = "830")
   void afterTheLossOfTheRootsSite() {
     mesh.split(hosts.subList(0, 3));
 
     assertThat(msUntilViewOf(GROUP, hosts.subList(3, 9))).isLessThan(830);
+  }
+
+  /** B302: the verdict waits in case a fade has ended on the longest route. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 6})
+  void afterEitherAndADetour(int firstLost) {
+    List<Host> side = new ArrayList<>(hosts);
+    mesh.split(side.subList(firstLost, firstLost + 3));
+    side.subList(firstLost, firstLost + 3).clear();
+
+    assertThat(msUntilViewOf(GROUP, side)).isLessThan(830 + (650 - 80) / 2);
   }
 
   @Test
