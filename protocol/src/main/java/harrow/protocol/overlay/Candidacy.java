@@ -93,8 +93,12 @@ public final class Candidacy {
    * starved node cannot tell its own delays from distance.
    */
   private boolean hasFitterChild() {
-    return tree.children().stream()
-        .anyMatch(each -> !Starvation.isShownBy(each.link.peerPressure()));
+    long fit =
+        tree.children().stream()
+            .filter(each -> !Starvation.isShownBy(each.link.peerPressure()))
+            .count();
+    // Where all are overloaded one has a quiet moment now and then, and a root's move costs a view.
+    return fit > (tree.isRoot() ? tree.children().size() / 2 : 0);
   }
 
   /** The worst of so many that ranks no worse than that, or else the contact itself. */

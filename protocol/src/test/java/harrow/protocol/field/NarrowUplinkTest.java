@@ -186,13 +186,24 @@ class NarrowUplinkTest {
   /** B273. Alone it would take a little over a second. */
   @Test
   void aLongNormalSendPassesAnotherGroupsBulk() {
+    assertNormalPassesBulk(16_000);
+  }
+
+  @Test
+  @OpenBug(id = "B273", failsWith = "the longest wait")
+  void evenIfTheUplinkWasWideWhenItWasMeasured() {
+    assertNormalPassesBulk(0);
+  }
+
+  private void assertNormalPassesBulk(int firstRate) {
     List<Machine> members = List.of(field.add("ana", "camp"), field.add("ben", "town"));
     for (Machine member : members) {
-      member.uplinkRate = 16_000;
+      member.uplinkRate = firstRate;
       member.uplinkQueueUs = 2 * SECOND;
       member.start(members.getFirst()).join(GROUP).join("maps");
     }
     field.run(2 * HEAL_US);
+    members.forEach(member -> member.uplinkRate = 16_000);
     long longestUs = 0;
     long token = 0;
     for (Machine sender : members) {
