@@ -1,0 +1,40 @@
+# Keys on time
+
+**The problem.** Of 300 random networks (seeds 1000 to 1299), four missed a deadline at 19e63bcf, and seven left a reachable member out of a view. `narrow-radio` failed on every seed.
+Each was traced, frame by frame, on the simulator.
+
+## Where the time went
+
+| class | networks | what happened |
+| --- | --- | --- |
+| a second view | 1174, 1291, 1203 | The root left a thin uplink after the merge ([B875](bugs/B875-handover-takes-a-second-view.md)). |
+| roll call | 1238, 1013 | The root sought known leavers one by one (B845). In the other a head put its answer off for 5 s, probably for R7, which has since moved. |
+| finding each other | 1280, 1108 | A search gave up on the living ([B876](bugs/B876-searches-give-up-on-the-living.md)). |
+| finding each other | 1041, 1178, 1230, 1071 | A cut of under 2 s healed, or a third node crashed, inside the roll call. **Not mended** (B62). |
+| queue | `narrow-radio` | Chatter ([B874](bugs/B874-chatter-on-narrow-uplinks.md)), on uplinks that the load already fills to 80%. |
+
+## The handover
+
+| option | the survey's radio and satellite networks: failed, evicting | `thin-root` | network 640172 |
+| --- | --- | --- | --- |
+| after the merge, as it was | 4, 7 | 3 of 10 draws failed when it was built | a heal of 17 s |
+| undone, but for the hourly renewal | 0, 3 of 212 | 4 of 6 seeds fail | 686 messages missed |
+| **before the merge** | 2, 4 of 229 | 0 of 5 seeds, 1 of 10 draws | holds |
+
+The second and third rows include B874, and the third B302's slower verdict. Undoing it looked best until the networks that it was built for were played.
+With merges alone, a thin node that is the root only while a better one is down never hands over, and `StarvedMemberTest` confirmed 8,000 sends where it had 9,300. So a loss in a run of faults counts too, on short paths.
+
+## Narrow radios
+
+These are runs of `narrow-radio` on seeds from 101. The counts swing by a third between equal versions, so the single changes of B874 were not measured apart.
+
+| version | seeds | missed deadlines a run | needless views a run | wait p99, s |
+| --- | --- | --- | --- | --- |
+| before | 6 | 8.8 | 3.7 | 14.8 |
+| fewer beacons and probes, no false routes | 12 | 5.3 | 0.3 | 9.7 |
+| and fewer dials | 15 | 6.2 | 1.0 | 8.8 |
+| that, half the least window, and no gain beyond use: not kept | 15 | 6.7 | 0.9 | 9.5 |
+| all of B874 and B876 | 15 | 4.5 | 0.5 | 8.3 |
+
+**It still fails on nearly every seed** (B71). When a root crashes, its seven children's probes, their messages in flight and their attachments bring 13 kB a second to a site that takes 8.
+Nothing limits what many senders together put on one way in. A share that the receiver advertises would, and was not built.
