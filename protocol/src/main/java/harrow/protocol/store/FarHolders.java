@@ -53,7 +53,7 @@ final class FarHolders {
   private boolean mayHave(Feed feed) {
     Entitlement entitlement = posts.feeds.entitlement;
     Set<String> members = entitlement.belonging().present().keySet();
-    if (!isLacking(feed) || members.stream().allMatch(member -> entitlement.admits(feed, member))) {
+    if (!isLacking(feed) || mayBeReplaced(feed) || members.stream().allMatch(member -> entitlement.admits(feed, member))) {
       open.remove(feed.id);
       return false;
     }
@@ -81,9 +81,14 @@ final class FarHolders {
     return true;
   }
 
-  /** The other holes of a keyed feed may be messages that were replaced. */
+  /** A receipt is for what a member has had, which is then no sign that it still has it. */
+private boolean mayBeReplaced(Feed feed) { return isKeyed(feed) && posts.feeds.of(feed.author.name()).stream().anyMatch(other -> isKeyed(other) && other.header.baseUs() > feed.header.baseUs()); }
+
+private static boolean isKeyed(Feed feed) { return feed.header.kind() == FeedHeader.Kind.KEYED; }
+
+/** The other holes of a keyed feed may be messages that were replaced. */
   private long firstLacking(Feed feed) {
-    long fromSeq = feed.header.kind() == FeedHeader.Kind.KEYED ? feed.extent.lastSeq : 1;
+    long fromSeq = isKeyed(feed) ? feed.extent.lastSeq : 1;
     return feed.had.firstAbsent(
         Math.max(Math.max(fromSeq, feed.expiredSeq + 1), posts.firstToHold(feed)));
   }
@@ -94,7 +99,7 @@ final class FarHolders {
       Spans more = receipt.stored().copy();
       more.removeAll(feed.had);
       if (more.last() >= firstLacking(feed)) {
-        question.endUs = posts.records.nowUs() + SILENCE_US;
+        question.endUs = isKeyed(feed) ? question.endUs : posts.records.nowUs() + SILENCE_US;
       } else if (reach.isPresent(receipt.device())) {
         question.lacking.add(receipt.device());
       }
