@@ -1,9 +1,11 @@
-# B431: no clock before the split (open)
+# B431: no clock before the split
 
-**Found by** the tester of the core, a model.
+**How it showed.** If nobody had stored or watched anything before a split, the wall clocks decided between its sides' values.
 
-**How it shows.** If nobody had stored or watched anything before a split, the wall clocks decide between its sides' values.
+**Cause.** A group's clock travelled only in the exchange, which an unused store never began.
 
-**Cause.** A group's clock travels only in the store's exchange, which an unused store never begins.
+**Fix.** A member tells each new parent its wall clock, in one piece of 12 bytes. The exchange begins if one is over a second ahead, or a wall clock is set. Beginning it always would start the store's thread at every node, and cost an echo in every view.
 
-**Test.** `sidesThatHaveMetAgreeOnTheTimeEvenIfNobodyHadStoredAnything`, expected to fail.
+**Test.** `StoreFleetTest.sidesThatHaveMetAgreeOnTheTimeEvenIfNobodyHadStoredAnything` and `norDoesAClockThatIsSetInTheSplitCount`.
+
+**Found by.** The tester of the core, a model.

@@ -1,9 +1,13 @@
-# B433: replacement from an emptied disk (open)
+# B433: a replacement from an emptied disk was undone
 
-**Found by** a tester of the fixes, a model.
+**How it showed.** A keyed replacement that was sent alone from an emptied disk was undone if it expired before the heal, or if its node first restarted with a slow clock.
 
-**How it shows.** A keyed replacement that is sent alone from an emptied disk is undone if it expires before the heal, or if its node first restarts with a slow clock.
+**Cause.** The disk knew nothing of what it replaced, and dated the replacement too low.
 
-**Cause.** An emptied disk knows nothing of what it replaces.
+**Fix.** An author notes its expired keyed messages, and signs the tombstone when it fetches an older one. What it has sent alone [moves with its clock](../emptied-authors.md).
 
-**Test.** `aBriefReplacementFromAnEmptiedDiskStands`, expected to fail.
+That is still open if a live copy is on its way at the heal, and the replacement has expired.
+
+**Test.** `EmptiedAuthorTest`. `OpenStoreBugsTest` has the rest, and is expected to fail.
+
+**Found by.** A tester of the fixes, a model.

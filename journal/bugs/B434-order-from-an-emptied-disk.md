@@ -1,9 +1,11 @@
-# B434: order from an emptied disk (open)
+# B434: order from an emptied disk
 
-**Found by** a model that read the documents against the promises.
+**How it showed.** A message that was sent alone from an emptied disk was told before its author's earlier ones.
 
-**How it shows.** A message that is sent alone from an emptied disk can be told before its author's earlier ones.
+**Cause.** It named no predecessor.
 
-**Cause.** An emptied disk does not know its author's last message.
+**Fix.** Its feed [is marked](../emptied-authors.md), and its first message waits until the author has caught up.
 
-**Test.** `anEmptiedDiskThatSendsAloneKeepsItsOrder`, expected to fail.
+**Test.** `EmptiedAuthorTest.anEmptiedDiskThatSendsAloneKeepsItsOrder`.
+
+**Found by.** A model that read the documents against the promises.

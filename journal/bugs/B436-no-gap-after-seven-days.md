@@ -1,9 +1,11 @@
-# B436: no gap after seven days (open)
+# B436: no gap after seven days, or for half a file
 
-**Found by** a model that read the documents against the promises.
+**How it showed.** A device that returned over seven days after an expiry got no gap. Nor did one whose file expired half fetched.
 
-**How it shows.** A device that returns over seven days after a message expired is told of no gap. Nor is one whose file expires half fetched.
+**Cause.** An empty feed was offered for seven days, whoever was away. A file's parts raised no gap.
 
-**Cause.** An empty feed is offered for seven days only.
+**Fix.** Each author's last empty feed for an absent recipient stays on offer. Keeping all would fill the 8,192 feeds once one device is lost. A message that expires without all of its file raises a gap.
 
-**Test.** `aDeviceThatWasAwayForLongIsToldOfAGap`, expected to fail.
+**Test.** `ExpiryTest.aDeviceThatWasAwayForLongIsToldOfAGap` and `aFileThatExpiresBeforeItIsWholeIsAGapEvenToWhoeverHadItsMessage`.
+
+**Found by.** A model that read the documents against the promises.

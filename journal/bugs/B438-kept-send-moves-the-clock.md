@@ -1,9 +1,11 @@
-# B438: kept send moves the clock (open)
+# B438: a kept send moved the clock of values
 
-**Found by** a tester of the fixes, a model.
+**How it showed.** A kept send in a split, after the wall clock was set forward, let that side's earlier values win.
 
-**How it shows.** A kept send in a split, after the wall clock was set forward, lets that side's earlier values win.
+**Cause.** A message's time is never behind its author's wall clock, and the group's clock followed it.
 
-**Cause.** A kept send moves the group's clock to the wall clock.
+**Fix.** Kept messages have a clock of their own, which follows that of values, and not the reverse.
 
-**Test.** `aKeptSendInASplitDoesNotMoveTheGroupsClock`, expected to fail.
+**Test.** `KeyedTest.aKeptSendInASplitDoesNotMoveTheGroupsClock`.
+
+**Found by.** A tester of the fixes, a model.

@@ -1,12 +1,15 @@
-# B520: issuing a device again abandons what only it holds
+# B520: issuing a device again abandoned its store
 
-**How it showed.** Ana saved a message while ben was off, and was then issued again, as the manual advised. On the same state directory she had no store, and ben never got it.
+**How it showed.** Ana saved a message while ben was off, and was issued again. She had no store, and ben never got it.
 
-**Cause.** `ca issue` makes a new key, and the store is sealed under the device's key. No command gave a key in use a new credential and pass.
+**Cause.** `ca issue` makes a new key, and the store was sealed under the old one alone.
 
-**Fix.** `ca request --same-key` and `ca sign` now do, and the manual advises that.
-With a new key nothing can help: that the state directory opens only with the old one is what protects a stolen backup. So the tester's script, which uses `ca issue`, still shows the loss. The file is left alone, and opens if the old key is put back.
+**Fix.** Half of a key from `ca issue` now follows from the authority's key, the name and its block of generations. Beside the store lies its secret, wrapped under that half. A revocation changes the block, so a stolen key opens nothing of its replacement's.
 
-**Test.** `CaTest.aDeviceIsIssuedAgainUnderTheKeyThatSealsItsStore`.
+The authority's key now opens such a device's state directory, and the device's key has 128 bits that the authority cannot derive. A key from `ca request` keeps all 256.
 
-**Found by** the tester of the operator's tools, a model.
+No fix exists for a key that an earlier build or the device made, since nobody else knows anything of it. Nor does this one reach past a deputy, or a second reissue by a moved authority. `ca request --same-key` serves all those.
+
+**Test.** `ReissueTest.aNewKeyOpensTheStoreUnlessItsNameWasRevoked`, and `CaTest.aDeviceIsIssuedAgainUnderTheKeyThatSealsItsStore`.
+
+**Found by.** The tester of the operator's tools, a model.

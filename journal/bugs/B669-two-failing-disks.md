@@ -1,7 +1,11 @@
-# B669. Two failing disks hold up a third member
+# B669: a full disk held up another member
 
-- **Found by** [the store's hunt](../store-hunt.md), seeds 31 and 209.
-- **How it showed.** While two members' disks were full, slow or failing their syncs, a member with a sound disk got no `caught_up`, or no gap for an expired message, within seven minutes.
-- **Cause.** Both wait for an echo that names every member. By reading, that does not get round two failing members. This is not confirmed.
-- **Open.**
-- **Test.** `HuntTest.twoFailingDisksHoldUpNoOtherMember`, expected to fail.
+**How it showed.** A member got no `caught_up` and no gap. I had guessed at two failing disks, but one and a newcomer are enough.
+
+**Cause.** A bypass ends the echo, so that no ring waits for itself. At the hub of a failing node the same link was the only way for it.
+
+**Fix.** A node that has a failing neighbour passes the echo on over every link.
+
+**Test.** Those seeds, in `HuntTest`.
+
+**Found by.** [The store's hunt](../store-hunt.md), seeds 31, 209 and 366.

@@ -1,11 +1,11 @@
-# B730: an older value returns past one that a revoked device overwrote (open)
+# B730: an older value returned past one that a revoked device overwrote
 
-**How it showed.** Cut off, ana heard that cy was revoked and put "open". Later bo put "closed", and cy, still trusted on that side, overwrote it. After the heal every node served "open" (P89, P95). This is a regression from B416: 7f75c2a6 cleared the key.
+**How it showed.** Ana put "open" after a revocation. Bo put "closed" later, and the thief overwrote it. All ended with "open". This came with B416.
 
-**Cause.** `KnownRevocations.outranks` restores a value that was put after its author knew of the revocation. B429 counts on the author of any later value to sign that again, but bo no longer holds its own.
+**Cause.** Nobody remembered "closed".
 
-**Why it is open.** No fix has been tried. The clearing could carry the time of the honest value beneath it, or the restoring could be undone.
+**Fix.** Every node notes the time of a value that another author overwrites, and empties a key that is restored to an older one. The later one's author then signs it again. A tester showed that a clearing's payload (B437) needs the same rule.
 
-**Test.** `OpenStoreBugsTest.anOlderValueDoesNotReturnPastOneThatAThiefOverwrote`, which is expected to fail.
+**Test.** `RevokedAuthorTest.anOlderValueDoesNotReturnPastOneThatAThiefOverwrote` and `aClearingCarriesNothingThatAnHonestDeviceHadClearedSince`.
 
-**Found by** a tester of the fixes, a model.
+**Found by.** A tester of the fixes, a model.

@@ -1,11 +1,11 @@
-# B731: a device outside the view gets a message after its replacement (open)
+# B731: an outsider got a message after its replacement
 
-**How it showed.** With no client, cy fetched a brief "cancel" that had replaced a lasting "go". It restarted, "cancel" expired, and it met a member that held only "go". Its follower was told "go" (P77).
+**How it showed.** With no client, cy fetched a brief "cancel", and later the "go" that it had replaced.
 
-**Cause.** A tombstone travels as a claim, and `Reply` gives an outsider no records. So cy had the replacement without the tombstone of B412.
+**Cause.** Tombstones travel as claims, and an outsider got no records.
 
-**Why it is open.** No fix has been tried. An outsider could be given the tombstones, and no other claims.
+**Fix.** It gets the tombstones, and asks whenever the claims have changed.
 
-**Test.** `OpenOutsiderBugsTest.aReplacedMessageDoesNotFollowItsReplacement`, which is expected to fail.
+**Test.** `OutsiderTest.aReplacedMessageDoesNotFollowItsReplacement`.
 
-**Found by** a tester of the fixes, a model.
+**Found by.** A tester of the fixes, a model.

@@ -1,11 +1,11 @@
-# B732: a device with an emptied disk and no client fetches nothing (open)
+# B732: an emptied device without a client fetched nothing
 
-**How it showed.** A device that belonged started on an empty state directory, beside a member that held a message for it. The message expired unfetched (P57, P70). This is B428 by another path.
+**How it showed.** Its message expired unfetched, beside a holder.
 
-**Cause.** `BulkLinks` heeds an offer to an outsider only if the device itself remembers that it belongs, and it learns the register only by joining.
+**Cause.** It heeded an offer only if it remembered belonging.
 
-**Why it is open.** No fix has been tried.
+**Fix.** It takes a granted peer's word, for up to 64 groups in a run. A stolen device can thereby use that many groups' room on its disk, where their grants overlap.
 
-**Test.** `OpenOutsiderBugsTest.soDoesOneWhoseDiskWasEmptied`, which is expected to fail.
+**Test.** `OutsiderTest.soDoesOneWhoseDiskWasEmptied`.
 
-**Found by** a tester of the fixes, a model.
+**Found by.** A tester of the fixes, a model.

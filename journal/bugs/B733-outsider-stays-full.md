@@ -1,11 +1,11 @@
-# B733: a device outside the view goes on calling its disk full (open)
+# B733: a disk's state was told wrongly
 
-**How it showed.** A disk was full for five seconds while its device fetched from outside. With room it stored every message, but `status` still gave the failure (P81, P96). This came with the fix of B428.
+**How it showed.** An outsider called its disk full for good. A member called a full one sound between its refusals.
 
-**Cause.** `Replica.advance` recovers only once the exchange has pulled everything, which it says only of a member.
+**Cause.** Recovery meant only that a member had compared itself with its neighbours.
 
-**Why it is open.** No fix has been tried.
+**Fix.** An outsider recovers too, and either does so only with room for the largest message.
 
-**Test.** `OpenOutsiderBugsTest.aDiskThatHasRoomAgainIsNoLongerCalledFull`, which is expected to fail.
+**Test.** `OutsiderTest.aDiskThatHasRoomAgainIsNoLongerCalledFull` and `StoreFleetTest.aDiskIsCalledFullUntilItHasRoom`.
 
-**Found by** a tester of the fixes, a model.
+**Found by.** Two testers of the fixes, models.

@@ -1,11 +1,11 @@
-# B734: a message that is signed again loses its place and its receipts (open)
+# B734: a message that was signed again lost its place and its receipts
 
-**How it showed.** With an emptied store and a slow clock, a device that was cut off sent a keyed message and then another. After the heal they were told in the reverse order (P72), and the id that the sender had been given had no receipts (P78).
+**How it showed.** An emptied store with a slow clock sent two messages alone. They were told in reverse, and the first had a new id.
 
-**Cause.** An old tombstone outdates the keyed message, so it is signed again (B429), with a new id and a later place. What followed it keeps its own.
+**Cause.** Only the one that had lost to a tombstone was signed again.
 
-**Why it is open.** No fix has been tried.
+**Fix.** All of them [move with the clock](../emptied-authors.md), under their ids.
 
-**Test.** `OpenStoreBugsTest.aMessageThatIsSignedAgainKeepsItsPlace` and `aMessageThatIsSignedAgainKeepsItsReceipts`, which are expected to fail.
+**Test.** `EmptiedAuthorTest.aMessageThatIsSignedAgainKeepsItsPlace` and `aMessageThatIsSignedAgainKeepsItsReceipts`.
 
-**Found by** a tester of the fixes, a model.
+**Found by.** A tester of the fixes, a model.

@@ -164,7 +164,11 @@ final class Messages {
       }
     }
     // A replacement may be given some by a holder that has yet to hear of the revocation.
-message.sightings.stream().filter(it -> it.device().equals(message.author()) ? !history.isVoid(it) : !history.happened(Fact.Change.REVOKED, it.device(), history.end()))
+    message.sightings.stream()
+        .filter(it ->
+            it.device().equals(message.author())
+                ? !history.isVoid(it)
+                : !history.happened(Fact.Change.REVOKED, it.device(), history.end()))
         .forEach(it -> message.recipients.add(it.device()));
     message.recipients.removeIf(it -> history.happened(Fact.Change.VISITS, it, history.end()));
   }

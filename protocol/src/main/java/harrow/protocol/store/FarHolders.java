@@ -53,7 +53,9 @@ final class FarHolders {
   private boolean mayHave(Feed feed) {
     Entitlement entitlement = posts.feeds.entitlement;
     Set<String> members = entitlement.belonging().present().keySet();
-    if (!isLacking(feed) || mayBeReplaced(feed) || members.stream().allMatch(member -> entitlement.admits(feed, member))) {
+    if (!isLacking(feed)
+        || mayBeReplaced(feed)
+        || members.stream().allMatch(member -> entitlement.admits(feed, member))) {
       open.remove(feed.id);
       return false;
     }
@@ -82,11 +84,17 @@ final class FarHolders {
   }
 
   /** A receipt is for what a member has had, which is then no sign that it still has it. */
-private boolean mayBeReplaced(Feed feed) { return isKeyed(feed) && posts.feeds.of(feed.author.name()).stream().anyMatch(other -> isKeyed(other) && other.header.baseUs() > feed.header.baseUs()); }
+  private boolean mayBeReplaced(Feed feed) {
+    return isKeyed(feed)
+        && posts.feeds.of(feed.author.name()).stream()
+            .anyMatch(other -> isKeyed(other) && other.header.baseUs() > feed.header.baseUs());
+  }
 
-private static boolean isKeyed(Feed feed) { return feed.header.kind() == FeedHeader.Kind.KEYED; }
+  private static boolean isKeyed(Feed feed) {
+    return feed.header.kind() == FeedHeader.Kind.KEYED;
+  }
 
-/** The other holes of a keyed feed may be messages that were replaced. */
+  /** The other holes of a keyed feed may be messages that were replaced. */
   private long firstLacking(Feed feed) {
     long fromSeq = isKeyed(feed) ? feed.extent.lastSeq : 1;
     return feed.had.firstAbsent(

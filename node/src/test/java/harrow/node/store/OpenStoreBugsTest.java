@@ -1,0 +1,69 @@
+package harrow.node.store;
+
+import static harrow.protocol.station.Agenda.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.node.store.Camp.Node;
+import harrow.protocol.api.Payload;
+import harrow.protocol.api.Priority;
+import harrow.protocol.kept.Body;
+import harrow.protocol.store.Limits;
+import harrow.testing.OpenBug;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
+/** Promises that the store still breaks. */
+class OpenStoreBugsTest extends KeptCamp {
+
+  @Test
+  @OpenBug(id = "B433", failsWith = "after its replacement")
+  void aBriefReplacementStandsIfItsSlowAuthorIsStillSendingAtTheHeal() throws IOException {
+    deliver(ana, send(ana, "go", HOUR_S, "order"), bo);
+    empty(ana, -600 * SECOND);
+    camp.settle();
+    send(ana, "cancel", 3, "order");
+    camp.settle();
+    var body = new Body(new Payload(new byte[1], true), HOUR_S, "", null);
+    ana.tell(replica -> replica.kept().writer().send(body, Priority.NORMAL, null));
+    camp.link(ana, bo, cy);
+    camp.settle();
+    assertThat(held(bo)).as("after its replacement").doesNotContain("go");
+  }
+
+  @Test
+  @OpenBug(id = "B435", failsWith = "a day later")
+  void aValueExpiresWhileItsHolderIsSwitchedOff() {
+    bo.put(Camp.expiring("ford", "low", HOUR_S));
+    bo.kill();
+    skip(24 * HOUR_S);
+    bo.reboot();
+    assertThat(bo.values()).as("a day later").isEmpty();
+  }
+
+  @Test
+  @OpenBug(id = "B437", failsWith = "what the thief overwrote")
+  void aValueUnderARevokedOneOutlivesItsAuthor() {
+    ana.put("road", "closed");
+    camp.link(ana, bo, cy);
+    camp.settle();
+    ana.kill();
+    cy.put("road", "open");
+    camp.settle();
+    revoke(cy, bo);
+    camp.settle();
+    assertThat(bo.page().values().getLast().record().draft().payload().bytes())
+        .as("what the thief overwrote")
+        .isNotEmpty();
+  }
+
+  @Test
+  @OpenBug(id = "B748", failsWith = "at a newcomer")
+  void aNewcomerTakesAllThatAnEarlierBuildLetAnAuthorPut() {
+    ana.putMany("k", 30, "x".repeat(1000));
+    camp.limits = new Limits(40_000, 10_000);
+    Node newcomer = camp.node("newcomer");
+    camp.link(ana, newcomer);
+    camp.settle();
+    assertThat(newcomer.values().keySet()).as("at a newcomer").hasSize(30);
+  }
+}
