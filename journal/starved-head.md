@@ -21,7 +21,31 @@ Each figure is one run's missed messages, of 52,500. The machine was shared, and
 
 So the aim of five runs in five was not met, and standing aside shows no gain of its own here.
 
-## What is left
+## The root, and the heads that stayed
 
-In the runs that fail, the backlog is in the thousands before the first crash. In some the starved node was the root of three to seven groups, to judge by its log, and a root does not stand aside ([B545](bugs/B545-starved-root.md)).
-A send with the default hold still waits its 30 s before it is refused. Nothing larger than these six nodes was played.
+A build that logged every member's place each second showed two causes in the runs that still fell behind ([B545](bugs/B545-starved-root.md)).
+
+1. **The starved node was the root** of five groups. Those were open for 60 to 70% of the time, and the others for 80 to 90%.
+2. **It went on relaying for its neighbour** in ten groups, which were open for 30 to 50%. A roll call then passes through three of its cycles, and not one. It stood aside only for a near child; that it took this one for far is an inference.
+
+| | missed, in runs at 2.1 or 2.2% of a core | median wait, s | missed at 1.6 to 1.9% |
+| --- | --- | --- | --- |
+| before | 0; 0 | 1.5; 4.4 | 4,017; 2,529 |
+| any fit child will do, and a root stands aside at a merge | 0 | 1.0 | 7,405; 0 |
+| a root stands aside at any view (kept) | 0; 0; 0; 0; 0 | 0.7 to 1.6 | |
+
+Waiting for a merge, whose deadline has room for a second view, was a wrong guess. A starved root is so slow that each restart arrives within the view for a crash, and it saw no merge for 40 s.
+
+A profile of the starved node is flat, and its loop has about 23 µs for each message. So a little below 2% it cannot deliver this load however little it relays. That ends in [refusals](bugs/B840-default-hold-waited-in-vain.md).
+
+## Larger cases
+
+These are single simulated runs. The first collapse that the simulator showed was [its own](bugs/B848-simulated-node-stood-still.md).
+
+| missed; wait p50, p99 in s | `7f75c2a6` | now |
+| --- | --- | --- |
+| `storm-96` | 2,134; 6.4, never | 0; 4.5, 54 |
+| the same, seed 1 | 0; 6.2, 47 | 0; 3.9, 40 |
+| the same at five sixths of its load | 0; 1.8, 16 | 0; 2.1, 18 |
+
+At four thirds of its load about one message in six is missed, with or without the root's moving. `hot-300` had a p99 of 9.0 s before that, and 11.8 s after. So these stay [open](bugs/B849-slow-cores-fall-behind.md).

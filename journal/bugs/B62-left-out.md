@@ -23,3 +23,6 @@ And a root in the old one's stead finished its roll call although the old one ha
 **Test.** `NobodyLeftOutTest`, of which the case of halves on long ways is expected to fail, and `DropoutTest`.
 
 **Found by** review.
+
+**A joiner that outranks the root** calls the roll without a view, and so misses nobody. If the view's tree was being mended then, whoever was still on the way was left out.
+A member that such a joiner calls now looks for the rest of its own view before it answers, as a root would (T7). `StarvedMemberTest.aJoinerThatOutranksTheRootDoesNotLeaveItOut` fails without that, and passes 20 draws of 20 with it.

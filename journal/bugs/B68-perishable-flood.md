@@ -20,3 +20,6 @@ A `normal` send waited up to 6 s behind another group's `bulk` on 128 kbit/s. No
 **Test.** `SequencerTest`, `FloodAtTheSourceTest`, `SharedLinkTest` and `scenarios/known-failures/flood-on-satellite.toml`. `SharedLinkTest.whatCannotGoOutWithinItsHoldIsRefused`, `theFirstUrgentSendUnderAFloodOnASatelliteLink` and `anUrgentSendOnTheThinnestSatelliteLink` are expected to fail.
 
 **Found by** review.
+
+**A trace of a flood among 159 members** on 270 kbit/s showed what perishable sends still take. Each idle sender may seal one, and its pause is at most 5 s, so about 400 went out although the sequencer's queue was 4 to 8 s long. That is about as many as the patient senders then missed.
+A longer pause would refuse sends in a group that has since gone idle, because senders are not told whether the queue still stands. That was not built.

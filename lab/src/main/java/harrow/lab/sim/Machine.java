@@ -32,6 +32,7 @@ final class Machine {
   private long busyUntilUs;
   private long zeroUs;
   private long takenUs;
+  private long takenAtZeroUs;
 
   Machine(Plan plan, int node, Core core) {
     this.core = core;
@@ -69,15 +70,18 @@ final class Machine {
 
   void begin(long nowUs) {
     zeroUs = nowUs;
-    takenUs = 0;
+    takenAtZeroUs = takenUs;
     core.begin(nowUs);
   }
 
   /** How much of the core this node's work has taken since time 0, if all work is charged for. */
   @Nullable Double coresTaken(long nowUs) {
-    return hazards.core().isPresent() ? (double) takenUs / Math.max(1, nowUs - zeroUs) : null;
+    return hazards.core().isPresent()
+        ? (double) (takenUs - takenAtZeroUs) / Math.max(1, nowUs - zeroUs)
+        : null;
   }
 
+  /** It never falls, since a cycle that is under way at time 0 measures its pace by it. */
   long takenUs() {
     return takenUs;
   }

@@ -139,7 +139,7 @@ final class Trials {
     return new Trial(name, draw -> Draw.of(run(name, load, draw), bars));
   }
 
-  private static Report run(String name, double load, int draw) {
+  static Report run(String name, double load, int draw) {
     return run(SCENARIOS.resolve(name + ".toml"), load, draw);
   }
 

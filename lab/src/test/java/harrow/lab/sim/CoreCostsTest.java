@@ -8,6 +8,7 @@ import harrow.crypto.Entropy;
 import harrow.crypto.Identity;
 import harrow.crypto.PairKey;
 import harrow.crypto.Secret;
+import harrow.lab.draws.Trial;
 import harrow.lab.plan.Plan;
 import harrow.lab.report.Report;
 import harrow.lab.scenario.ScenarioParser;
@@ -47,6 +48,25 @@ class CoreCostsTest {
 
   private long longestCycleUs(int node) {
     return nodes.get(node).heldUpUs.stream().mapToLong(us -> us).max().orElseThrow();
+  }
+
+  /** B848: its cycles are so long that one is under way at time 0. */
+  @Test
+  void aColdNodeDoesNotStandStillWhenTheScenarioBegins() {
+    String scenario =
+        """
+        name = "cold-at-zero"
+        seed = 1
+        duration_s = 3
+        site = [{name = "a", nodes = 4}]
+        group = [{name = "g", size = 4, from = "*"}]
+        traffic = [{groups = "g", per_s = 20, bytes = 64}]
+        machines = {nodes = 2, jvm_compile_ms = 20000, core = {wake_us = 6000, send_us = 300}}
+        """;
+
+    Report report = Trial.simulate(Plan.of(ScenarioParser.parse(scenario), 1), 0);
+
+    assertThat(report.waitMs().max()).isLessThan(2000);
   }
 
   @Test

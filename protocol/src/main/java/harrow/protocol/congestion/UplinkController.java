@@ -123,6 +123,11 @@ public final class UplinkController {
     if (sentUs > decreasedUs) {
       queuedReports = queuedReports << 1 | (queued ? 1 : 0);
       if (Integer.bitCount(queuedReports & ((1 << QUEUE_REPORTS) - 1)) >= QUEUE_REPORTS - 1) {
+        if (queueUs > Promised.DEEPEST_QUEUE_US && capacity <= Promised.LEAST_UPLINK_RATE) {
+          // The uplink may be thinner than was presumed, and full of the packets that no rate
+          // holds.
+          capacity /= 2;
+        }
         decrease(
             nowUs, Math.clamp(2 * queueLimitUs(capacity) / (double) queueUs, 0.5, DECREASE), true);
       }

@@ -8,6 +8,7 @@ import harrow.protocol.overlay.Tree;
 import harrow.protocol.roster.Roster;
 import java.util.BitSet;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Which members of the old view are accounted for, and so whom the tree must look for (T7, V5). */
 final class Attendance {
@@ -26,6 +27,9 @@ final class Attendance {
 
   /** Of the alarms, those that were raised or presumed before then say nothing of them. */
   private BitSet namedAtCall = new BitSet();
+
+ /** Whether its view had ended, or it had lost a parent, before this member was called. */
+ private boolean wasMending;
 
   /** Who has answered by each child for the view that is yet to be installed. */
   private Map<Channel, BitSet> comingBranches = Map.of();
@@ -59,7 +63,8 @@ final class Attendance {
     if (view.isSettled()) {
       overlay.muster.setBranches(Map.of());
     }
-    boolean suspects = false;
+    if (!rekey.isUnderWay()) { wasMending = views.open() == null || alarms.isPresuming(); }
+ boolean suspects = false;
     for (Tree.Child child : tree.children()) {
       if (child.link.isSuspect() && view.followers().includes(child.link)) {
         overlay.muster.miss(child.link, view.followers().coveredBy(child.link));
@@ -73,6 +78,8 @@ final class Attendance {
     if (rekey.ownCall() instanceof RollCall call) {
       accounted = call.accountedFor(view);
       missDropouts(accounted);
+    } else if (joinersCall(view) instanceof RollCall call) {
+      accounted = call.accountedFor(view);
     }
     if (!views.departed().isEmpty()) {
       accounted = (BitSet) accounted.clone();
@@ -80,15 +87,30 @@ final class Attendance {
     }
     boolean leads = tree.isRoot() && !rekey.isUnderWay();
     overlay.muster.poll(
-        accounted, leads && (!view.isSequencer() || alarms.isPresuming() || coordinator.isShort()));
+        accounted,
+        joinersCall(view) != null
+            || (leads && (!view.isSequencer() || alarms.isPresuming() || coordinator.isShort())));
+  }
+
+  /** A root without a view misses nobody, so whoever it calls must look for the rest of theirs. */
+  private @Nullable RollCall joinersCall(View view) {
+    return wasMending && rekey.collecting() instanceof RollCall call
+            && call.heard().view() == 0
+            && call.caller() instanceof Channel caller
+            && !view.lists(caller)
+        ? call
+        : null;
   }
 
   /** Whether to put off an answer or a decision for a member that is looked for, bar those. */
   boolean awaitsAnyBut(BitSet latecomers) {
-    if (rekey.ownCall() != null && views.current() instanceof View view) {
+    boolean answersForAll = tree.isRoot();
+    if (views.current() instanceof View view
+        && (rekey.ownCall() != null || joinersCall(view) != null)) {
       poll(view);
+      answersForAll |= joinersCall(view) != null;
     }
-    return tree.isRoot()
+    return answersForAll
         ? overlay.muster.isPendingButFor(latecomers)
         : overlay.muster.awaitsFound(rekey::isCalledElsewhere);
   }

@@ -74,7 +74,8 @@ final class Latecomers {
       formerParent = null;
     }
     return formerParent != null
-        && rekey.isCalledFromAnotherView()
+        && rekey.collecting() instanceof RollCall call
+        && call.heard().view() != views.id()
         && views.current() instanceof View view
         && view.lists(formerParent);
   }

@@ -519,13 +519,12 @@ final class Rekey {
 
   /** The roll call that this member has called and has yet to decide. */
   @Nullable RollCall ownCall() {
-    return phase instanceof Collecting(Attempt(RollCall current, _)) && current.caller() == null
-        ? current
-        : null;
+    return collecting() instanceof RollCall current && current.caller() == null ? current : null;
   }
 
-  boolean isCalledFromAnotherView() {
-    return rollCall() instanceof RollCall current && current.heard().view() != views.id();
+  /** The roll call that this member has yet to answer or decide. */
+  @Nullable RollCall collecting() {
+    return phase instanceof Collecting(Attempt(RollCall current, _)) ? current : null;
   }
 
   /** Whether the root of the roll call under way had a way of its own to that member. */

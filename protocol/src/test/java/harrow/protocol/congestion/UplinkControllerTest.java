@@ -78,6 +78,19 @@ class UplinkControllerTest {
     assertThat(controller.capacity()).isEqualTo(RATE);
   }
 
+  /** B850: a radio of 9,600 bit/s is far thinner than an uplink is presumed to be. */
+  @Test
+  void aQueueOfSecondsSoonRefutesThePresumedCapacity() {
+    UplinkController controller = new UplinkController();
+
+    for (long nowUs = 0; nowUs < 15 * SECOND; nowUs += 100 * MS) {
+      controller.update(nowUs);
+      controller.onQueue(nowUs, nowUs - 4 * SECOND, 4 * SECOND);
+    }
+
+    assertThat(controller.capacity()).isLessThanOrEqualTo(1200);
+  }
+
   private static UplinkController justCongested() {
     UplinkController controller = new UplinkController();
     controller.update(0);

@@ -15,7 +15,6 @@ import harrow.protocol.api.Send;
 import harrow.protocol.network.Network;
 import harrow.protocol.roster.Rank;
 import harrow.testing.Draw;
-import harrow.testing.OpenBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -106,7 +105,6 @@ class StarvedMemberTest {
   }
 
   @Test
-  @OpenBug(id = "B62", failsWith = "views without it")
   void aJoinerThatOutranksTheRootDoesNotLeaveItOut() {
     form();
     senders.getLast().awayUs = 400 * MS;

@@ -73,17 +73,30 @@ class OpenHolesTest {
 
   @Test
   void aFalseRootThatListsEverybodyReleasesNoSendThatWaitsForThem() {
+    assertAFalseListReleasesNothing(30_000);
+  }
+
+  @Test
+  @OpenBug(id = "B842", failsWith = "a send that waits for members")
+  void norOneWithAShortHold() {
+    assertAFalseListReleasesNothing(1000);
+  }
+
+  private static void assertAFalseListReleasesNothing(long holdMs) {
     Usurper usurper = new Usurper();
     Mesh mesh = usurper.siege.mesh;
     int listed = listEverybody(usurper).size();
-    Send send = new Send(1, 1, new Payload(new byte[1], false), 30_000, listed);
+    Send send = new Send(1, 1, new Payload(new byte[1], false), holdMs, listed);
 
     usurper.victim.engine().send(mesh.nowUs(), GROUP, send);
     mesh.runFor(31 * SECOND);
 
     assertThat(usurper.victim.all(Event.View.class))
         .anyMatch(view -> view.members().size() == listed);
-    assertThat(usurper.victim.results()).singleElement().isInstanceOf(Result.Refused.class);
+    assertThat(usurper.victim.results())
+        .as("a send that waits for members")
+        .singleElement()
+        .isInstanceOf(Result.Refused.class);
   }
 
   /**

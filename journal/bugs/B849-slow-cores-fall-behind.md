@@ -1,0 +1,11 @@
+# B849: large, busy groups fall behind on slow cores
+
+**Found by** `storm-4000` and `storm-1000` on [many machines](../deep-trees.md).
+
+**How it shows.** In `storm-96`, the busiest groups' sends wait about a minute through a run of crashes. In `hot-300` they wait 10 s.
+
+**Cause.** The mean core is 85% busy, and a few are full. A group goes at the pace of its fullest machine, and every fault leaves a backlog for which there is little room. [The starved head](../starved-head.md#larger-cases) has the figures.
+
+**Still open.** Relays and roots now move off starved nodes, which shortens the median wait. The root of a busy group starves whoever takes it, so that one moved eight times in 20 s.
+
+**Test.** `SlowCoresTest`, expected to fail.
