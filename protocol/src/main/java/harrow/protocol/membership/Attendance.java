@@ -28,8 +28,8 @@ final class Attendance {
   /** Of the alarms, those that were raised or presumed before then say nothing of them. */
   private BitSet namedAtCall = new BitSet();
 
- /** Whether its view had ended, or it had lost a parent, before this member was called. */
- private boolean wasMending;
+  /** Whether its view had ended, or it had lost a parent, before this member was called. */
+  private boolean wasMending;
 
   /** Who has answered by each child for the view that is yet to be installed. */
   private Map<Channel, BitSet> comingBranches = Map.of();
@@ -63,8 +63,10 @@ final class Attendance {
     if (view.isSettled()) {
       overlay.muster.setBranches(Map.of());
     }
-    if (!rekey.isUnderWay()) { wasMending = views.open() == null || alarms.isPresuming(); }
- boolean suspects = false;
+    if (!rekey.isUnderWay()) {
+      wasMending = views.open() == null || alarms.isPresuming();
+    }
+    boolean suspects = false;
     for (Tree.Child child : tree.children()) {
       if (child.link.isSuspect() && view.followers().includes(child.link)) {
         overlay.muster.miss(child.link, view.followers().coveredBy(child.link));
@@ -94,7 +96,8 @@ final class Attendance {
 
   /** A root without a view misses nobody, so whoever it calls must look for the rest of theirs. */
   private @Nullable RollCall joinersCall(View view) {
-    return wasMending && rekey.collecting() instanceof RollCall call
+    return wasMending
+            && rekey.collecting() instanceof RollCall call
             && call.heard().view() == 0
             && call.caller() instanceof Channel caller
             && !view.lists(caller)

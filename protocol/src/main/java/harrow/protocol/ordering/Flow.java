@@ -55,6 +55,10 @@ final class Flow {
   private boolean hasWord;
 
   private boolean followsUnsettled;
+
+  /** Whether a site has come, and no view has carried much to it since. */
+  private boolean hasUntriedSite;
+
   private long roundTripUs;
   private boolean shedding;
   private boolean submitted;
@@ -90,6 +94,7 @@ final class Flow {
   /** The view has been installed, after that one. */
   void begin(Flow old, boolean hasNewSites) {
     followsUnsettled = !old.stability.isSettled();
+    hasUntriedSite = hasNewSites || (old.hasUntriedSite && old.log.freed() < 4 * FIRST_WEIGHT);
     if (numbering != null) {
       limit.setPath(path());
       limit.onNewView();
@@ -202,7 +207,9 @@ final class Flow {
       long unacknowledged = log.carried() - log.acknowledgedWeight();
       appetite = Math.min(appetite, limit.weightBesideKeys() - unacknowledged);
     }
-    if (followsUnsettled && !isLocal()) {
+    // No link of this member's feels a site that hangs from one of its neighbours.
+    boolean blind = hasUntriedSite && !followers.anyLink(Link::isFar);
+    if ((followsUnsettled || blind) && !isLocal()) {
       appetite = Math.min(appetite, FIRST_WEIGHT + 2 * log.acknowledgedWeight() - log.carried());
     }
     boolean yields = !numbering.hasMoreThanBulk() && (backpressure.isClaimed() || mayDelayAKey());
