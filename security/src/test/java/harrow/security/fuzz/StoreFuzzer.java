@@ -1,6 +1,5 @@
 package harrow.security.fuzz;
 
-import java.util.Map;
 import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.crypto.CertificateAuthority;
@@ -33,6 +32,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -93,7 +93,8 @@ public final class StoreFuzzer {
         tell(replica -> {
           LivePost live = replica.kept().writer().send(body, Priority.NORMAL, file);
           replica.kept().onOutcome(live.id(identity.name()));
-          KEPT.put(live.id(identity.name()), live.post().at(0, 0, Digest.NONE).linkForNext(Digest.NONE));
+          KEPT.put(
+              live.id(identity.name()), live.post().at(0, 0, Digest.NONE).linkForNext(Digest.NONE));
         });
       }
       disk.keep();
@@ -145,7 +146,7 @@ public final class StoreFuzzer {
     meet(1, new Choices(input));
     meet(2, new Choices(new byte[0]));
     Map<MessageId, Digest> placed = new HashMap<>();
-for (Side side : SIDES) {
+    for (Side side : SIDES) {
       side.tell(replica -> checkMessages(replica.kept().reader(), placed));
       side.tell(replica -> {
         List<Replica.Value> values = replica.read(0, Long.MAX_VALUE).values();
@@ -173,11 +174,20 @@ for (Side side : SIDES) {
     List<PostReader.Entry> held = reader.byTime(PostReader.Moment.START, Long.MAX_VALUE).entries();
     for (PostReader.Entry entry : held) {
       PostReader.Message message = (PostReader.Message) entry;
-      if (!message.post().at(0, 0, Digest.NONE).linkForNext(Digest.NONE).equals(KEPT.get(message.id()))) {
-        throw new AssertionError("a store holds a message that was not signed"); }
-// A false clock may make its author move it, and then both must hold what that one signed.
-Digest whole = message.post().linkForNext(Digest.NONE);
-if (!placed.computeIfAbsent(message.id(), _ -> whole).equals(whole)) { throw new AssertionError("a message differs from its author's copy"); } } if (held.size() != KEPT.size()
+      if (!message
+          .post()
+          .at(0, 0, Digest.NONE)
+          .linkForNext(Digest.NONE)
+          .equals(KEPT.get(message.id()))) {
+        throw new AssertionError("a store holds a message that was not signed");
+      }
+      // A false clock may make its author move it, and then both must hold what that one signed.
+      Digest whole = message.post().linkForNext(Digest.NONE);
+      if (!placed.computeIfAbsent(message.id(), _ -> whole).equals(whole)) {
+        throw new AssertionError("a message differs from its author's copy");
+      }
+    }
+    if (held.size() != KEPT.size()
         && reader.after(null, Long.MAX_VALUE).entries().stream()
             .noneMatch(PostReader.Gap.class::isInstance)) {
       throw new AssertionError("a store lacks a message, and shows no gap");

@@ -209,17 +209,49 @@ class OutlastingTest {
 
   @Test
   void aLeaveFromAnEmptiedDiskOutlastsBeingNotedByAStaleMember() {
+    assertLeaveOutlastsAStaleNote(true);
+  }
+
+  @Test
+  @OpenBug(id = "B791", failsWith = "after its leave")
+  void soDoesOneFromADiskThatHasLostALeaveAndAJoin() {
+    assertLeaveOutlastsAStaleNote(false);
+  }
+
+  @Test
+  @OpenBug(id = "B791", failsWith = "after its last join")
+  void aDiskThatIsPutBackDoesNotRepeatTheFirstOfTwoLeaves() {
+    Host dan = arrive("dan", "far");
+    List<Memory> backups = new ArrayList<>();
+    for (int turn = 0; turn < 2; turn++) {
+      dan.resign(GROUP);
+      backups.add(dan.disk());
+      mesh.runFor(6 * SECOND);
+      dan.join(GROUP);
+      settle();
+    }
+    hosts.remove(dan.restart(backups.getFirst()));
+    mesh.runFor(30 * SECOND);
+
+    assertThat(absenceAt(first).missing()).as("after its last join").containsExactly("dan");
+  }
+
+  private void assertLeaveOutlastsAStaleNote(boolean isEmptied) {
     Host cho = arrive("cho", "far");
     Host dan = arrive("dan", "far");
+    Memory disk = isEmptied ? Memory.EMPTY : dan.disk();
     mesh.split(List.of(cho));
     mesh.runFor(10 * SECOND);
-    dan.resign(GROUP);
-    mesh.runFor(6 * SECOND);
-    dan.join(GROUP);
-    mesh.runFor(15 * SECOND);
+    // After two turns its number is beyond any that one leave could draw.
+    for (int turn = 0; turn < 2; turn++) {
+      dan.resign(GROUP);
+      mesh.runFor(6 * SECOND);
+      dan.join(GROUP);
+      mesh.runFor(15 * SECOND);
+    }
     mesh.heal();
     mesh.split(List.of(first));
-    dan.restart(Memory.EMPTY).resign(GROUP);
+    dan.restart(disk).resign(GROUP);
     mesh.runFor(10 * SECOND);
     hosts.remove(dan.restart(dan.disk()));
     mesh.heal();

@@ -1,0 +1,12 @@
+# B791: an old disk cannot order its leave against a join that followed another leave (open)
+
+**Found by** the model that mended B492 and B695, by reading.
+
+**How it showed.** In a simulation only. A backup with a leave that nobody had noted is put back after a join, a leave and a join, and repeats its leave. The other way round, a leave from an old disk that only a stale member has noted gives way to a join that the disk had lost.
+
+**Cause.** A join shows only the last leave before it (G8). In both cases the node starts with a leave, and is shown a join with another tag.
+
+**Why it is open.** Outbidding such a join is the first error, and yielding is the second. A tag for every earlier leave does not fit a serial number's 27 bits, and earlier builds refuse a longer registration.
+Since B695 the first error also applies to a noted leave, if that came from an empty disk.
+
+**Test.** `OutlastingTest.aDiskThatIsPutBackDoesNotRepeatTheFirstOfTwoLeaves` and `soDoesOneFromADiskThatHasLostALeaveAndAJoin`, which are expected to fail.
