@@ -53,6 +53,7 @@ final class Follower {
       new TreeMap<>(Comparator.comparing(Place::author).thenComparing(AS_SENT));
 
   private final KeptIds told;
+  private final Replacements replacements = new Replacements();
 
   /** Those told ahead of the node's cursor. Our cursors name them, so no later run repeats them. */
   private final KeptIds ahead;
@@ -113,6 +114,7 @@ final class Follower {
   }
 
   void onView(Event.View view) {
+    replacements.onView(group);
     present = view.members().stream().map(Member::name).toList();
     askAfterOrphans();
   }
@@ -179,6 +181,7 @@ final class Follower {
     String next = moveTo(cursor);
     if (!ended && !told.contains(message.id())) {
       told.add(message.id());
+      var _ = replacements.isOutdated(message, order);
       listener.accept(new KeptEvent.Arrived(message, next));
     }
   }
@@ -219,6 +222,9 @@ final class Follower {
       return;
     }
     drop(live.id());
+    if (replacements.isOutdated(live, copy.place.order)) {
+      return;
+    }
     // An id that is not proved may be another member's way to silence the true message.
     if (live.proved()) {
       told.add(live.id());

@@ -143,9 +143,7 @@ public final class Keeping {
         subscribe(
             follower::request,
             answer -> {
-              if (!replacements.isOutdated(answer)) {
-                follower.onAnswer(answer);
-              }
+              follower.onAnswer(answer);
               return KeptWire.failure(answer).isEmpty();
             });
     var _ =
@@ -304,10 +302,7 @@ public final class Keeping {
     KeptMessage message = KeptWire.message(json);
     List<Follower> following = followersOf(delivery.group());
     KeptConsumer consumer = consumers.get(delivery.group());
-    if (replacements.isOutdated(json)) {
-      return true;
-    }
-    if (consumer != null) {
+    if (consumer != null && !replacements.isOutdated(json)) {
       consumer.tell(new KeptEvent.Live(delivery, message));
     }
     following.forEach(follower -> follower.onLive(message, KeptWire.order(json)));

@@ -13,21 +13,23 @@ final class Replacements {
 
   private final SequencedMap<Slot, Long> latest = new LinkedHashMap<>();
 
-  /** Takes any event. An unproved message may be forged, and so replaces nothing. */
+  /** Takes any event that is about to be told. */
   boolean isOutdated(JsonNode event) {
-    if (!event.has("key") || !event.has("order")) {
+    return event.has("key")
+        && event.has("order")
+        && isOutdated(KeptWire.message(event), KeptWire.order(event));
+  }
+
+  /** An unproved message may be forged, and so replaces nothing. */
+  boolean isOutdated(KeptMessage message, long order) {
+    if (message.key().isEmpty()) {
       return false;
     }
-    Slot slot =
-        new Slot(
-            Wire.text(event, "group"),
-            Member.parse(Wire.text(event, "from")).name(),
-            Wire.text(event, "key"));
-    long order = KeptWire.order(event);
+    Slot slot = new Slot(message.group(), message.from(), message.key().get());
     if (order < latest.getOrDefault(slot, order)) {
       return true;
     }
-    if (event.path("proved").asBoolean()) {
+    if (message.proved()) {
       latest.putLast(slot, order);
       if (latest.size() > MAX_KEYS) {
         latest.pollFirstEntry();

@@ -264,6 +264,15 @@ class KeepingTest {
     assertThat(told()).containsExactly("b.f.1", "b.f.2");
   }
 
+  @Test
+  void aFollowerIsToldOfAKeyedMessageThoughAnUntoldLiveCopyIsAhead() throws Exception {
+    var _ = follow("");
+    say("{'group':'g','key':'k','order':2," + fields("message", 2) + "}");
+    answer("'key':'k','order':1," + fields("logged", 1));
+
+    assertThat(told()).containsExactly("b.f.1");
+  }
+
   private Subscription follow(String after) throws IOException {
     Subscription subscription = client.keeping().follow("g", after, events::add);
     followRef = request().path("ref").asText();

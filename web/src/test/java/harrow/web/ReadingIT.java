@@ -57,6 +57,19 @@ class ReadingIT extends AtAScriptedNode {
   }
 
   @Test
+  void anUrgentReplacementIsNotFollowedByTheLineThatItReplaced() throws Exception {
+    Await.until("the follow", node.follows::get, count -> count == 1);
+    String cancel = "'key':'convoy','text':'[urgent] cancel'";
+    node.tell("message", "'seq':1,'from':'ben/1','proved':true,'id':'ben.2'," + cancel);
+    node.log("ben.1", "ben", "'key':'convoy','text':'go'");
+    node.log("ben.2", "ben", cancel);
+    node.log("ben.3", "ben", "'text':'the end'");
+
+    phone.row("the end");
+    assertThat(phone.row("convoy = cancel")).doesNotContain("Replaced");
+  }
+
+  @Test
   void aValueShowsItsKeyAndAClearingSaysSo() throws Exception {
     String put = "'from':'ben/1','proved':true,'key':'north-bridge','text':'closed',";
     node.tell("message", put + "'seq':1,'stamp':'1'");

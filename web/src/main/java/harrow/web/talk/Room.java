@@ -8,8 +8,11 @@ import harrow.client.KeptMessage;
 import harrow.client.Status;
 import harrow.client.Value;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +29,10 @@ final class Room {
   boolean isFollowed;
 
   private final Feed feed;
+
+  /** By device and key, the id of an urgent line that the follower has yet to reach. */
+  private final Map<List<String>, String> shownEarly = new HashMap<>();
+
   private @Nullable Set<String> known;
   private @Nullable Absence latestAbsence;
   private boolean hasBegun;
@@ -43,11 +50,18 @@ final class Room {
 
   void onKept(KeptEvent event, String node) {
     switch (event) {
-      case KeptEvent.Arrived arrived -> place(arrived.message(), node);
+      case KeptEvent.Arrived arrived -> {
+        if (!precedesOneShownEarly(arrived.message())) {
+          place(arrived.message(), node);
+        }
+      }
       case KeptEvent.Live(Event.Message _, KeptMessage message) -> {
         // Any other waits for the follower, which puts it after its author's earlier lines.
         if (message.proved() && Speech.of(message.payload()).urgent()) {
+          slotOf(message).ifPresent(slot -> shownEarly.put(slot, message.id()));
           place(message, node);
+        } else if (message.proved()) {
+          slotOf(message).ifPresent(shownEarly::remove);
         }
       }
       case KeptEvent.Expired expired -> note("expired", expired.authors());
@@ -65,6 +79,16 @@ final class Room {
         diskHasFailed = true;
       }
     }
+  }
+
+  private static Optional<List<String>> slotOf(KeptMessage message) {
+    return message.key().map(key -> List.of(message.from(), key));
+  }
+
+  private boolean precedesOneShownEarly(KeptMessage message) {
+    return slotOf(message)
+        .filter(slot -> !shownEarly.remove(slot, message.id()) && shownEarly.containsKey(slot))
+        .isPresent();
   }
 
   private void place(KeptMessage message, String node) {
@@ -149,6 +173,7 @@ final class Room {
 
   void onView(Event.View view) {
     presence.install(view);
+    shownEarly.clear();
     if (latestAbsence instanceof Absence absence && absence.complete()) {
       presence.learn(absence);
     }
