@@ -36,7 +36,7 @@ A build that logged every member's place each second showed two causes in the ru
 
 Waiting for a merge, whose deadline has room for a second view, was a wrong guess. A starved root is so slow that each restart arrives within the view for a crash, and it saw no merge for 40 s.
 
-A profile of the starved node is flat, and its loop has about 23 µs for each message. So a little below 2% it cannot deliver this load however little it relays. That ends in [refusals](bugs/B840-default-hold-waited-in-vain.md).
+A profile of the starved node is flat, and its loop has about 23 µs for each message. So a little below 2% it cannot deliver this load however little it relays. That ends in [late refusals](bugs/B840-default-hold-waited-in-vain.md).
 
 ## Larger cases
 

@@ -67,7 +67,7 @@ public final class Outbox {
     final Map<Long, Integer> clients = new HashMap<>();
 
     final Set<Obstacle> obstacles = EnumSet.noneOf(Obstacle.class);
-    final Drain drain = new Drain();
+
     long firstExpiryUs = NEVER;
     long view;
     int weight;
@@ -113,10 +113,7 @@ public final class Outbox {
         poll(open);
       }
       long untilUs = station.nowUs() + Math.min(send.holdMs(), MAX_HOLD_MS) * MS;
-      if (line.held.isEmpty()) {
-        line.sinceUs = station.nowUs();
-        line.drain.forget();
-      }
+      line.sinceUs = line.held.isEmpty() ? station.nowUs() : line.sinceUs;
       place(line, new Held(send, untilUs), open, true);
     }
   }
@@ -156,10 +153,6 @@ public final class Outbox {
         }
         station.agenda.soon();
       }
-      line.drain.setLimited(station.nowUs(), open != null && line.isLimited());
-      if (open != null && !line.isLimited() && line.obstacles.contains(Obstacle.MEMBERS)) {
-        line.drain.forget();
-      }
     });
     mayHold = size() > 0;
   }
@@ -197,13 +190,13 @@ public final class Outbox {
       refuse(send, "hold_ms ran out before it could go out");
     } else if (open != null && obstacle == null) {
       open.send(entry);
-      line.drain.onSent(entry.weight());
+
     } else if (obstacle != null && station.agenda.due(entry.untilUs)) {
       refuse(send, obstacle.words + ", and hold_ms ran out");
     } else if (fresh
-        && obstacle != null
+        && obstacle == Obstacle.OVERLOAD
         && open != null
-        && wouldExpire(send, obstacle, line, open)
+        && open.pending().wouldExpire(send, line.weight, line.sinceUs)
         && !displaceOldest(line, send)) {
       refuse(send, obstacle.words + ", and this could not have gone out within hold_ms");
     } else {
@@ -220,13 +213,6 @@ public final class Outbox {
 
       line.firstExpiryUs = Math.min(line.firstExpiryUs, entry.untilUs);
     }
-  }
-
-  private static boolean wouldExpire(Send send, Obstacle obstacle, Line line, View open) {
-    return (obstacle == Obstacle.OVERLOAD
-            && open.pending().wouldExpire(send, line.weight, line.sinceUs))
-        || ((obstacle == Obstacle.OVERLOAD || obstacle == Obstacle.WINDOW)
-            && line.drain.foretellsExpiry(line.weight, send.holdMs()));
   }
 
   /** H3: whether every member of that view may read it. */

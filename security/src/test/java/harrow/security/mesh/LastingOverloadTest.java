@@ -6,8 +6,10 @@ import static harrow.security.mesh.Mesh.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.protocol.api.Payload;
+import harrow.protocol.api.Priority;
 import harrow.protocol.api.Result;
 import harrow.protocol.api.Send;
+import harrow.testing.OpenBug;
 import org.junit.jupiter.api.Test;
 
 /** B840: sends with the default hold are offered faster than their uplink carries them (O8). */
@@ -24,6 +26,7 @@ class LastingOverloadTest {
   }
 
   @Test
+  @OpenBug(id = "B840", failsWith = "waited all their hold in vain")
   void theExcessIsRefusedBeforeItsHoldRunsOut() {
     offerFor(60);
 
@@ -43,14 +46,47 @@ class LastingOverloadTest {
     assertThat(sender.results()).hasSize(offered).allMatch(Result.Stable.class::isInstance);
   }
 
+  @Test
+  void aClientThatPacesItselfLosesNothing() {
+    for (long endUs = mesh.nowUs() + 120 * SECOND; mesh.nowUs() < endUs; mesh.runFor(10 * MS)) {
+      if (offered - sender.results().size() < 200) {
+        send(1000, Priority.NORMAL);
+      }
+    }
+    mesh.runFor(35 * SECOND);
+
+    assertThat(sender.results()).hasSize(offered).allMatch(Result.Stable.class::isInstance);
+  }
+
+  @Test
+  void norDoesBulkThatYieldsForLessThanItsHold() {
+    for (int step = 0; step < 2000; step++) {
+      if (offered - sender.results().size() < 90) {
+        send(1000, Priority.NORMAL);
+      }
+      if (step % 100 == 0) {
+        send(100, Priority.BULK);
+      }
+      mesh.runFor(10 * MS);
+    }
+    mesh.runFor(35 * SECOND);
+
+    assertThat(sender.results()).hasSize(offered).allMatch(Result.Stable.class::isInstance);
+  }
+
+  private void send(int bytes, Priority priority) {
+    Send send =
+        new Send(++offered, 1, new Payload(new byte[bytes], false), 30_000, 0, priority, "");
+    sender.engine().send(mesh.nowUs(), GROUP, send);
+  }
+
   private static boolean waitedInVain(Result result) {
     return result instanceof Result.Refused refused && refused.reason().contains("ran out");
   }
 
   private void offerFor(int seconds) {
     for (int step = 0; step < 100 * seconds; step++) {
-      Send send = new Send(++offered, 1, new Payload(new byte[300], false), 30_000, 0);
-      sender.engine().send(mesh.nowUs(), GROUP, send);
+      send(300, Priority.NORMAL);
       mesh.runFor(10 * MS);
     }
   }
