@@ -12,6 +12,7 @@ import harrow.protocol.api.Status;
 import harrow.protocol.frame.RegisterFrame.Updates;
 import harrow.protocol.register.Registration;
 import harrow.protocol.session.Dials;
+import harrow.testing.OpenBug;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
