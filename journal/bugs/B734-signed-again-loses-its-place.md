@@ -4,7 +4,7 @@
 
 **Cause.** Only the one that had lost to a tombstone was signed again.
 
-**Fix.** All of them [move with the clock](../emptied-authors.md), under their ids.
+**Fix.** All of them [move with the clock](../emptied-authors.md), under their ids. That is still open if the first neighbour is slow too, which `OpenStoreBugsTest` shows.
 
 **Test.** `EmptiedAuthorTest.aMessageThatIsSignedAgainKeepsItsPlace` and `aMessageThatIsSignedAgainKeepsItsReceipts`.
 

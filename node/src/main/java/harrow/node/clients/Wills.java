@@ -141,6 +141,11 @@ final class Wills implements Outlet {
                   : result;
           if (answer.reason() != null || claim.withdrawn) {
             end(claim, false);
+            if (endings.get(claim.id)
+                instanceof
+                Ending ending) { // It may have been ended before this answer, with its will.
+              ending.fire = false;
+            }
             if ((answer.inDoubt() || answer.reason() == null)
                 && answer.value() instanceof Stamp stamp) {
               ofName.forEach(earlier -> earlier.outlast(stamp));
@@ -266,7 +271,7 @@ final class Wills implements Outlet {
    * A will that a full disk could not take is sent all the same, and the other members store it.
    */
   private void onFired(Ending ending, Store.Answer<Optional<Claims.Firing>> answer) {
-    if (answer.value() != null && answer.value().isPresent()) {
+    if (ending.fire && answer.value() != null && answer.value().isPresent()) {
       Claims.Firing firing = answer.value().get();
       ending.firedUs = firing.timeUs();
       ending.keyed = firing.payload().stored();

@@ -11,8 +11,10 @@ import harrow.node.store.InlineStore;
 import harrow.node.store.InlineStore.Fault;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Payload;
+import harrow.protocol.api.Priority;
 import harrow.protocol.store.Draft;
 import harrow.protocol.store.PostReader;
+import harrow.protocol.store.Will;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -347,5 +349,21 @@ class StoreFleetTest {
   private static boolean isWarned(Client client) {
     return client.all(Notice.FromStore.class).stream()
         .anyMatch(each -> each.notice() instanceof KeptNotice(String _, KeptNotice.Failed _));
+  }
+
+  @Test
+  void aRefusedClaimFiresNoWillEvenIfItsReleaseSharedItsTransaction() {
+    List<Client> clients = join(0, 1);
+    keep(clients.getFirst(), "first", DAY_S);
+    int messages = clients.getLast().all(Notice.Message.class).size();
+    disk(0).fault = Fault.FULL;
+    var will =
+        new Will(new Draft("truck", new Payload(new byte[1], false), false, 60), Priority.NORMAL);
+    clients
+        .getFirst()
+        .ask(new Request.ForStore(new StoreRequest.Claim(GROUP, "c", "truck", will)))
+        .ask(new Request.ForStore(new StoreRequest.Release(GROUP, "r", "truck", true)));
+    pass(3);
+    assertThat(clients.getLast().all(Notice.Message.class)).hasSize(messages);
   }
 }

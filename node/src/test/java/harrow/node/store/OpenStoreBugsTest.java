@@ -2,6 +2,7 @@ package harrow.node.store;
 
 import static harrow.protocol.station.Agenda.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import harrow.node.store.Camp.Node;
 import harrow.protocol.api.Payload;
@@ -65,5 +66,23 @@ class OpenStoreBugsTest extends KeptCamp {
     camp.link(ana, newcomer);
     camp.settle();
     assertThat(newcomer.values().keySet()).as("at a newcomer").hasSize(30);
+  }
+
+  @Test
+  @OpenBug(id = "B734", failsWith = "the id that its sender was given")
+  void aMessageKeepsItsIdIfItsAuthorFirstMeetsAnotherSlowClock() throws IOException {
+    deliver(ana, send(ana, "old", HOUR_S, "position"), bo);
+    cy.wallErrorUs = -600 * SECOND;
+    cy.reboot();
+    empty(ana, cy.wallErrorUs);
+    camp.settle();
+    var id = send(ana, "new", HOUR_S, "position").id("ana");
+    camp.link(ana, cy);
+    camp.settle();
+    camp.link(ana, bo);
+    camp.settle();
+    assertThatCode(() -> tally(ana, id))
+        .as("the id that its sender was given")
+        .doesNotThrowAnyException();
   }
 }
