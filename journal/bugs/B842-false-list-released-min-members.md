@@ -1,4 +1,4 @@
-# B842: a false root released a `min_members` send
+# B842: a false root releases a `min_members` send
 
 **Found by** a model that read the list of limits, and doubted this one.
 
@@ -6,8 +6,8 @@
 
 **Cause.** The size of a view was the parent's word.
 
-**Fix.** Such a send waits until an entry of its node's is proved in the view, which takes every listed member's tag (O5).
-*Cost:* one more confirmation before a node's first such send in each view.
-A send with a hold of under 5 s, or whose client hangs up, still goes by the list: it would otherwise be refused in honest groups. A root can still withhold a message from members that are there, which its outcome shows.
+**Tried, and undone.** Such a send waited until an entry of its node's was proved in the view, which takes every listed member's tag. That stopped the attack.
+But a tester had two visitors come and go at 600 ms, and views then ended before their proofs came. The median wait rose from 1.7 s to 22, and 59 of 225 sends were refused.
+A proof from an earlier view would not do, since a false list names just those members. The attack is the smaller harm: the outcome is true, and a root can keep a message from members anyway.
 
-**Test.** `OpenHolesTest.aFalseRootThatListsEverybodyReleasesNoSendThatWaitsForThem`.
+**Test.** `OpenHolesTest.aFalseRootThatListsEverybodyReleasesNoSendThatWaitsForThem`, expected to fail.

@@ -177,16 +177,12 @@ class DatesTest {
     assertThat(dateAt(bo)).as("the date of a delayed message").isLessThan(dateMs + 200);
   }
 
-  /** It waits for the other node only if that has yet to come, and otherwise leaves at once. */
   private static void send(Pair.Client client, int bytes, long dateMs) {
-    int minMembers =
-        client.all(Notice.View.class).stream().anyMatch(view -> view.view().members().size() == 2)
-            ? 0
-            : 2;
+
     Payload payload = new Payload(new byte[bytes], false);
     client.ask(
         new Request.Send(
-            GROUP, "r", payload, 30_000, minMembers, Priority.NORMAL, "", OptionalLong.of(dateMs)));
+            GROUP, "r", payload, 30_000, 2, Priority.NORMAL, "", OptionalLong.of(dateMs)));
   }
 
   private static long dateAt(Pair.Client client) {

@@ -84,7 +84,7 @@ final class Origination {
     if (objections.takeWithheld() && (owesEarlier || view.pending().owesOutcomes())) {
       add(view.envelopes().marker());
     }
-    if (isStranded(owesEarlier || view.hold().awaitsMembers(), roundTripUs)) {
+    if (isStranded(owesEarlier, roundTripUs)) {
       waitingUs = NEVER;
       vainMarkers++;
       add(view.envelopes().marker());
@@ -92,18 +92,18 @@ final class Origination {
   }
 
   /** A6: whether a proof is wanted that only a new entry will bring. */
-  private boolean isStranded(boolean wantsFirst, long roundTripUs) {
+  private boolean isStranded(boolean owesEarlier, long roundTripUs) {
     Stability stability = view.stability();
     if (stability.proved() > proved) {
       proved = stability.proved();
       vainMarkers = 0;
     }
-    boolean wantsProof = wantsFirst || !view.pending().isEmpty() || view.hold().sinceUs() != NEVER;
+    boolean wantsProof = owesEarlier || !view.pending().isEmpty() || view.hold().sinceUs() != NEVER;
     if (!wantsProof || view.pending().hasUnordered() || stability.awaitsKeys()) {
       waitingUs = NEVER;
       return false;
     }
-    if (wantsFirst && !marked && !stability.hasOwnEntries()) {
+    if (owesEarlier && !marked && !stability.hasOwnEntries()) {
       return true;
     }
     long progress = stability.isPastOwnEntries() ? Long.MAX_VALUE : stability.stable();

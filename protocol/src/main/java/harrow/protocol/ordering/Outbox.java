@@ -40,7 +40,7 @@ public final class Outbox {
     DEPARTURE("a member of the view may have departed"),
     SILENCE("the way to the rest of the group had fallen silent"),
     MEMBERS("the view had fewer members than min_members"),
-    UNPROVED("the view's members had not all shown that they were there"),
+
     WINDOW("too many earlier messages were still unconfirmed"),
     OVERLOAD("the group was offered more than its network carries"),
     ORDER("an earlier send of this client was still held");
@@ -165,10 +165,7 @@ public final class Outbox {
     }
     boolean onlyForMembers =
         line.obstacles.stream()
-            .allMatch(each ->
-                each == Obstacle.MEMBERS
-                    || each == Obstacle.ORDER
-                    || (each == Obstacle.UNPROVED && !open.hold().vouchesForMembers()));
+            .allMatch(each -> each == Obstacle.MEMBERS || each == Obstacle.ORDER);
     return open.id() != line.view
         || (!onlyForMembers
             && open.pending().hasRoom(priority)
@@ -250,10 +247,6 @@ public final class Outbox {
       return Obstacle.DEPARTURE;
     } else if (open.roster().size() < send.minMembers()) {
       return Obstacle.MEMBERS;
-    } else if (SendHold.needsProvedMembers(send)
-        && !line.overdraws
-        && !open.hold().vouchesForMembers()) {
-      return Obstacle.UNPROVED;
     } else if (!isAdmitted(send, open) && !(line.overdraws && open.pending().mayOverdraw())) {
       return Obstacle.OVERLOAD;
     } else if (!open.pending().hasRoom(send.priority())) {

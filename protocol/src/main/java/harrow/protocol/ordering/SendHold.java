@@ -2,7 +2,6 @@ package harrow.protocol.ordering;
 
 import static harrow.protocol.station.Agenda.NEVER;
 
-import harrow.protocol.api.Send;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Promised;
 
@@ -23,9 +22,6 @@ public final class SendHold {
 
   /** No absence of this node's that ended by then casts doubt on the view. */
   private long presentUs;
-
-  private boolean membersAreProved;
-  private boolean awaitsMembers;
 
   /** A member was given up after the latest marker went out, which therefore proves too little. */
   private boolean owesMarker;
@@ -58,21 +54,6 @@ public final class SendHold {
       presentUs = agenda.absentUntilUs();
       owesMarker = wantsMarker = true;
     }
-  }
-
-  /** A false root can list anybody. A send with a short hold has no time to find that out. */
-  static boolean needsProvedMembers(Send send) {
-    return send.minMembers() > 1 && send.holdMs() >= Promised.SPLIT_US / Agenda.MS;
-  }
-
-  /** Whether all who are listed have shown that they have the view. If not, the proof is sought. */
-  boolean vouchesForMembers() {
-    awaitsMembers = !membersAreProved;
-    return membersAreProved;
-  }
-
-  boolean awaitsMembers() {
-    return awaitsMembers;
   }
 
   void impose() {
@@ -112,13 +93,10 @@ public final class SendHold {
     }
   }
 
-  /** Returns whether a proof has just come for which sends were waiting. */
+  /** Returns whether the marker under way has just been proved. */
   boolean onProved(long upTo) {
     boolean proved = counter != 0 && upTo >= position;
     counter = proved ? 0 : counter;
-    membersAreProved |= upTo > 0;
-    boolean awaited = awaitsMembers;
-    awaitsMembers &= !membersAreProved;
-    return proved || awaited != awaitsMembers;
+    return proved;
   }
 }

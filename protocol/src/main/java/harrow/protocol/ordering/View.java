@@ -285,7 +285,6 @@ public final class View {
                 send.view().isEmpty()
                     && Outbox.isMeantFor(send, this)
                     && send.minMembers() <= roster.size()
-                    && !(hasNewcomers && SendHold.needsProvedMembers(send))
                     && hold.admitsSend(),
             hasNewcomers)
         .forEach(this::send);

@@ -72,21 +72,12 @@ class OpenHolesTest {
   }
 
   @Test
-  void aFalseRootThatListsEverybodyReleasesNoSendThatWaitsForThem() {
-    assertAFalseListReleasesNothing(30_000);
-  }
-
-  @Test
   @OpenBug(id = "B842", failsWith = "a send that waits for members")
-  void norOneWithAShortHold() {
-    assertAFalseListReleasesNothing(1000);
-  }
-
-  private static void assertAFalseListReleasesNothing(long holdMs) {
+  void aFalseRootThatListsEverybodyReleasesNoSendThatWaitsForThem() {
     Usurper usurper = new Usurper();
     Mesh mesh = usurper.siege.mesh;
     int listed = listEverybody(usurper).size();
-    Send send = new Send(1, 1, new Payload(new byte[1], false), holdMs, listed);
+    Send send = new Send(1, 1, new Payload(new byte[1], false), 30_000, listed);
 
     usurper.victim.engine().send(mesh.nowUs(), GROUP, send);
     mesh.runFor(31 * SECOND);
