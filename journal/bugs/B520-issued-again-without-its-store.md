@@ -10,6 +10,8 @@ The authority's key now opens such a device's state directory, and the device's 
 
 No fix exists for a key that an earlier build or the device made, since nobody else knows anything of it. Nor does this one reach past a deputy, or a second reissue by a moved authority. `ca request --same-key` serves all those.
 
+A tester broke the first form three times. The key files were not written again after a removal, and were overwritten if they had been unreadable. And the node crashed when it signed an addendum to its earlier key's feed, which it now leaves to a gap.
+
 **Test.** `ReissueTest.aNewKeyOpensTheStoreUnlessItsNameWasRevoked`, and `CaTest.aDeviceIsIssuedAgainUnderTheKeyThatSealsItsStore`.
 
 **Found by.** The tester of the operator's tools, a model.

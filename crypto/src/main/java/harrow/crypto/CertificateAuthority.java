@@ -92,9 +92,11 @@ public final class CertificateAuthority {
    */
   public Identity issueInLine(String name, List<String> grants, Entropy entropy) {
     int generation =
-        ledger.get(name) instanceof Entry last && !last.revoked()
-            ? last.generation()
-            : nextGeneration(name);
+        valid()
+            .filter(each -> each.name().equals(name))
+            .mapToInt(Credential::generation)
+            .findFirst()
+            .orElse(nextGeneration(name));
     Secret line = seed.derive("device line", (name + "/" + generation / BLOCK).getBytes(UTF_8));
     DeviceKey device = DeviceKey.ofLine(line, entropy);
     line.erase();

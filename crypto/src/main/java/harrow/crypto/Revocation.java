@@ -63,12 +63,7 @@ public final class Revocation {
    * lost. Only the authority can sign it.
    */
   public static boolean supersedesOnly(int generation) {
-    return generation + 1 == forLossOf(generation);
-  }
-
-  /** The generation of the revocation for a lost device that has that one. */
-  public static int forLossOf(int generation) {
-    return CertificateAuthority.endOfBlock(generation);
+    return generation + 1 == CertificateAuthority.endOfBlock(generation);
   }
 
   public boolean covers(Credential credential) {

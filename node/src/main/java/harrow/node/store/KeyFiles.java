@@ -8,13 +8,16 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import harrow.crypto.Identity;
 import harrow.crypto.Secret;
 import harrow.crypto.StoreKey;
+import harrow.protocol.store.StorageFailure;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -24,31 +27,71 @@ final class KeyFiles {
   /** Whoever takes it erases it. */
   final Secret secret;
 
+  private final Identity device;
   private final byte[] wrapped;
-  private final List<Path> unwritten = new ArrayList<>();
+  private final List<Path> files;
+  private List<Path> unwritten = List.of();
 
   KeyFiles(Path directory, Identity device) {
-    List<Secret> found = new ArrayList<>();
-    for (String suffix : List.of(".key", ".key-copy")) {
-      Path file = directory.resolve(StoreKey.nameFor(device) + suffix);
-      read(file, device).ifPresentOrElse(found::add, () -> unwritten.add(file));
-    }
-    secret = found.isEmpty() ? device.storageSecret() : found.removeFirst();
-    found.forEach(Secret::erase);
+    this.device = device;
+    String name = StoreKey.nameFor(device);
+    files = List.of(directory.resolve(name + ".key"), directory.resolve(name + ".key-copy"));
+    secret =
+        files.stream()
+            .flatMap(file -> readIfAble(file).stream())
+            .findFirst()
+            .orElseGet(device::storageSecret);
     wrapped = StoreKey.wrap(device, secret);
   }
 
-  private static Optional<Secret> read(Path file, Identity device) {
+  private Optional<Secret> readIfAble(Path file) {
     try {
-      return StoreKey.unwrap(device, Files.readAllBytes(file));
+      return read(file);
     } catch (IOException _) {
       return Optional.empty();
     }
   }
 
+  private Optional<Secret> read(Path file) throws IOException {
+    try {
+      return StoreKey.unwrap(device, Files.readAllBytes(file));
+    } catch (NoSuchFileException _) {
+      return Optional.empty();
+    }
+  }
+
+  /** Throws a {@link StorageFailure} unless the next start will come to the same secret. */
+  void check() {
+    List<Path> lacking = new ArrayList<>();
+    IOException unreadable = null;
+    boolean found = false;
+    for (Path file : files) {
+      try {
+        if (!(read(file).orElse(null) instanceof Secret held)) {
+          lacking.add(file);
+          continue;
+        }
+        found = Arrays.equals(StoreKey.wrap(device, held), wrapped);
+        held.erase();
+        if (!found) {
+          throw new StorageFailure(
+              "the store's key " + file + " has come since the start; restart this node", null);
+        }
+      } catch (IOException e) {
+        unreadable = e;
+      }
+    }
+    if (!found && unreadable != null) {
+      throw new StorageFailure(
+          "the store's key " + files.getFirst() + " cannot be read; check its owner and its disk",
+          unreadable);
+    }
+    unwritten = lacking;
+  }
+
   /** Writes any that is missing or damaged. One that fails is tried again at the next call. */
   void save() {
-    unwritten.removeIf(this::write);
+    unwritten = unwritten.stream().filter(file -> !write(file)).toList();
   }
 
   private boolean write(Path file) {

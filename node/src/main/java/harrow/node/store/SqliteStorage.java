@@ -22,6 +22,7 @@ public final class SqliteStorage implements Storage, AutoCloseable {
   private final MachineTime time;
   private final Consumer<String> warn;
   private boolean hasPurged;
+  private long checkedReplacements = -1;
 
   /**
    * The file is named after its key. So a node that is started with another device's credentials
@@ -51,6 +52,7 @@ public final class SqliteStorage implements Storage, AutoCloseable {
 
   @Override
   public List<String> groups() {
+    checkKey();
     return database.list(
         "SELECT id, sealed FROM groups",
         row ->
@@ -84,11 +86,19 @@ public final class SqliteStorage implements Storage, AutoCloseable {
 
   @Override
   public void commit() {
+    checkKey();
     boolean writes = database.isWriting();
     database.commit();
     ended.onCommit();
     if (writes) {
       keyFiles.save();
+    }
+  }
+
+  private void checkKey() {
+    if (checkedReplacements != database.replacements()) {
+      keyFiles.check();
+      checkedReplacements = database.replacements();
     }
   }
 

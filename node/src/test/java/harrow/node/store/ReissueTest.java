@@ -1,11 +1,15 @@
 package harrow.node.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import harrow.crypto.CertificateAuthority;
 import harrow.crypto.Entropy;
 import harrow.crypto.Revocation;
 import harrow.node.store.Camp.Node;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -37,7 +41,7 @@ class ReissueTest extends KeptCamp {
     send(ana, "order");
     bo.kill();
     Node again = camp.node("bo");
-    announce(deputy.revoke("bo"), ana, again, cy);
+    announce(deputy.revoke("bo", 300), ana, again, cy);
     camp.link(ana, cy);
     camp.settle();
     meet(List.of(ana, again, cy), List.of());
@@ -63,7 +67,6 @@ class ReissueTest extends KeptCamp {
     di.kill();
     Node again = camp.node(camp.ca.issue("di", GRANTS, Entropy.seeded(7)), 0);
     meet(List.of(ana, again), List.of());
-    end(deputy, ana);
     camp.settle();
     again.kill();
     ana.reboot();
@@ -86,6 +89,35 @@ class ReissueTest extends KeptCamp {
     second.kill();
     var _ = camp.ca.revoke("di");
     assertThat(issueDi().values()).isEmpty();
+  }
+
+  @Test
+  void itsStoreOutlastsARemovalUnderTheNode() throws IOException {
+    Node first = issueDi();
+    first.put("ford", "open");
+    first.kill();
+    Node second = issueDi();
+    Files.move(second.home, second.home.resolveSibling("removed"));
+    camp.settle();
+    second.tell(_ -> {});
+    second.put("ford", "closed");
+    second.reboot();
+    assertThat(second.values()).containsEntry("ford", "closed");
+  }
+
+  @Test
+  void aKeyThatCouldNotBeReadAtTheStartIsNotOverwritten() throws IOException {
+    Node first = issueDi();
+    first.put("ford", "closed");
+    first.kill();
+    Path aside = Files.move(first.home, first.home.resolveSibling("aside"));
+    Files.createFile(first.home);
+    Node second = issueDi();
+    Files.delete(first.home);
+    Files.move(aside, first.home);
+    assertThatThrownBy(() -> second.put("road", "open")).hasMessageContaining("restart");
+    second.reboot();
+    assertThat(second.values()).containsEntry("ford", "closed");
   }
 
   private Node issueDi() {

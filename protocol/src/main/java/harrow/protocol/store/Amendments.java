@@ -193,7 +193,8 @@ final class Amendments {
         !feed.isReissue
             && (feed.isOfThisRun
                 || (feed.extent.boot != 0 && feed.extent.boot == records.shelf.boot()));
-    if (!knowsAges) {
+    // A device that was issued again may hold feeds of a key that it no longer has.
+    if (!knowsAges || !records.hasOwnKey(feed.author)) {
       return false;
     }
     Map<Feed, Map<String, Entry>> added = new LinkedHashMap<>();

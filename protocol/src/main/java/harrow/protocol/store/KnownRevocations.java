@@ -2,6 +2,7 @@ package harrow.protocol.store;
 
 import static harrow.protocol.station.Agenda.NEVER;
 
+import harrow.crypto.Revocation;
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
 import java.util.Map;
@@ -33,6 +34,15 @@ final class KnownRevocations {
           .map(this::idOf)
           .filter(id -> !known.contains(id))
           .forEach(id -> records.shelf.putNote(NoteKinds.REVOCATION, id, now));
+      records
+          .authors
+          .revoked()
+          .forEach((device, generation) -> {
+            if (!Revocation.supersedesOnly(generation) && !known.contains(idOf(device))) {
+              records.shelf.putNote(
+                  NoteKinds.LOSS, idOf(device, 0), new Writer(8).number(generation).toBytes());
+            }
+          });
       noted = records.authors.revoked();
     }
   }
@@ -43,9 +53,13 @@ final class KnownRevocations {
         : NEVER;
   }
 
-  /** Whether it has ever known of that very revocation, which a wider one may have replaced. */
-  boolean hasKnown(String device, int generation) {
-    return records.shelf.note(NoteKinds.REVOCATION, idOf(device, generation)) != null;
+  /**
+   * The last generation that it has known to be revoked as lost, or -1. A deputy's end hides that.
+   */
+  long lastLost(String device) {
+    return records.shelf.note(NoteKinds.LOSS, idOf(device, 0)) instanceof byte[] note
+        ? new Reader(note).number()
+        : -1;
   }
 
   private long idOf(String device) {

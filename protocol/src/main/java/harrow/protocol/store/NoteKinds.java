@@ -17,6 +17,7 @@ public final class NoteKinds {
   static final int EXPIRED_KEY = 16;
   static final int SUCCESSOR = 17;
   static final int PROVISIONAL = 18;
+  static final int LOSS = 19;
 
   // What readers have had.
   static final int CONSUMER = 10;

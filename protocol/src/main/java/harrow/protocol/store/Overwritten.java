@@ -66,7 +66,7 @@ final class Overwritten {
     }
     Reader in = new Reader(note);
     long putUs = in.id();
-    return records.successors.isLost(in.text(), in.upTo(Integer.MAX_VALUE)) ? 0 : putUs;
+    return records.authors.isRevoked(in.text(), in.upTo(Integer.MAX_VALUE)) ? 0 : putUs;
   }
 
   /** This node's last value of that key, unless it has expired. */

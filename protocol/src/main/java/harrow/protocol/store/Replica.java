@@ -12,6 +12,7 @@ import harrow.protocol.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** This node's copy of one group's records. Any call may throw {@link StorageFailure}. */
@@ -288,7 +289,10 @@ public final class Replica {
     }
     nextUs = Math.min(nextUs, reviewOverflow(nowUs));
     nextUs = Math.min(nextUs, records.overwritten.sweep());
-    records.successors.save();
+    records.successors.save(() ->
+        Stream.concat(
+            records.shelf.authors().stream(),
+            kept.posts().feeds.all().stream().map(feed -> feed.author)));
     nextUs = Math.min(nextUs, records.savedClock.saveAnyJump());
     if (records.shelf.removeDamaged()) {
       exchange.onDamage();

@@ -7,6 +7,8 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +22,7 @@ final class Successors {
 
   private final Records records;
   private final Map<String, Credential> latest = new HashMap<>();
+  private final Set<Credential> unjudged = new HashSet<>();
   private final Set<Credential> needed = new HashSet<>();
 
   Successors(Records records) {
@@ -30,8 +33,7 @@ final class Successors {
   boolean isLost(String name, int generation) {
     return records.authors.revoked().get(name) instanceof Integer upTo
         && generation <= upTo
-        && (!Revocation.supersedesOnly(upTo)
-            || records.revocations.hasKnown(name, Revocation.forLossOf(generation)));
+        && (!Revocation.supersedesOnly(upTo) || generation <= records.revocations.lastLost(name));
   }
 
   /** Whether a thief may have signed under that credential. */
@@ -63,13 +65,31 @@ final class Successors {
     if (credential.block() > 0 && credential.grants(records.group)) {
       if (latest.size() >= MAX_NAMES) {
         latest.clear();
+        unjudged.clear();
       }
-      latest.merge(
-          credential.name(), credential, (a, b) -> a.generation() > b.generation() ? a : b);
+      if (!(latest.get(credential.name()) instanceof Credential known)
+          || known.generation() < credential.generation()) {
+        latest.put(credential.name(), credential);
+        unjudged.add(credential);
+      }
     }
   }
 
-  void save() {
+  /** Saves those that follow any of these authors, before a revocation needs them. */
+  void save(Supplier<Stream<Credential>> authors) {
+    if (!unjudged.isEmpty()) {
+      authors
+          .get()
+          .forEach(author -> {
+            if (latest.get(author.name()) instanceof Credential next
+                && unjudged.contains(next)
+                && next.block() > author.block()
+                && next.hasKeysOf(author)) {
+              needed.add(next);
+            }
+          });
+      unjudged.clear();
+    }
     for (Credential each : needed) {
       if (!Arrays.equals(records.shelf.note(NoteKinds.SUCCESSOR, idOf(each)), each.encode())) {
         records.shelf.putNote(NoteKinds.SUCCESSOR, idOf(each), each.encode());
