@@ -12,6 +12,7 @@ import harrow.protocol.frame.RollCallFrame.Decline;
 import harrow.protocol.frame.TreeFrame.Attach;
 import harrow.protocol.frame.TreeFrame.Hello;
 import harrow.protocol.frame.TreeFrame.Place;
+import harrow.testing.OpenBug;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -33,6 +34,23 @@ class ManyLeavesTest {
     hosts.subList(0, 8).forEach(host -> host.leave(GROUP));
 
     mesh.awaitView(5 * SECOND, stayers);
+  }
+
+  /** The stayers dial the leavers. On thin links a few dozen show what hundreds do on others. */
+  @Test
+  @OpenBug(id = "B881", failsWith = "leaves that were confirmed")
+  void nineInTenLeaveOnLongPaths() {
+    Mesh mesh = new Mesh(1, MS).withCrossings(320 * MS);
+    List<Host> hosts = new ArrayList<>(mesh.sites(3, 10, 20 * SECOND));
+    List<Host> leavers = hosts.stream().filter(host -> hosts.indexOf(host) % 10 < 9).toList();
+
+    hosts.forEach(host -> host.uplinkRate = 8_000);
+    leavers.forEach(host -> host.leave(GROUP));
+    mesh.runFor(6 * SECOND);
+
+    assertThat(leavers.stream().filter(host -> host.all(Event.Left.class).getFirst().confirmed()))
+        .as("leaves that were confirmed")
+        .hasSameSizeAs(leavers);
   }
 
   /** B225: a new head declines if it has had the call from the old, which then left. */
