@@ -55,6 +55,7 @@ final class Flow {
   private boolean hasWord;
 
   private boolean followsUnsettled;
+  private boolean followsAFlush;
 
   /** Whether a site has come, and no view has carried much to it since. */
   private boolean hasUntriedSite;
@@ -94,6 +95,7 @@ final class Flow {
   /** The view has been installed, after that one. */
   void begin(Flow old, boolean hasNewSites) {
     followsUnsettled = !old.stability.isSettled();
+    followsAFlush = old.log.weight() >= Log.BATCH_WEIGHT;
     hasUntriedSite = hasNewSites || (old.hasUntriedSite && old.log.freed() < 4 * FIRST_WEIGHT);
     if (numbering != null) {
       limit.setPath(path());
@@ -189,8 +191,8 @@ final class Flow {
 
   /** Numbers what there is room for, and returns whether this member is still the one to do so. */
   boolean number(long spanUs) {
-    if (!stability.isSettled() && station.nowUs() - bornUs < Promised.SPLIT_US) {
-      station.settlingUs = station.nowUs();
+    if (followsAFlush && !stability.isSettled()) {
+      station.flushPause.onFlushing(station.nowUs());
     }
     if (numbering == null) {
       return false;
@@ -235,9 +237,8 @@ final class Flow {
     return true;
   }
 
-  /** O14: another node's flush may cross the same full link, and this node sees no claim for it. */
   private boolean mayDelayAKey() {
-    return station.nowUs() - station.settlingUs < Promised.FADE_US && backpressure.isCongested();
+    return station.flushPause.isOn(station.nowUs()) && backpressure.isCongested();
   }
 
   /** Feeds the children. */

@@ -57,8 +57,7 @@ public final class Station {
   /** Whether any of the node's groups is without an open view. */
   public boolean isChangingViews;
 
-  /** When one of them last had a new view that some member may still be flushing into. */
-  public long settlingUs = Agenda.LONG_AGO;
+  public final FlushPause flushPause = new FlushPause();
 
   /** Since when it has been able to look for its groups, or never while it waits (R6). */
   public long briefedUs;
