@@ -1,5 +1,6 @@
 package harrow.node.clients;
 
+import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.protocol.api.Bulk;
@@ -41,7 +42,10 @@ final class IdleClocks {
       long stepUs = leadUs == null ? 0 : latestUs - leadUs;
       leadUs = latestUs;
       for (String group : Math.abs(stepUs) > STEP_US ? joined : Set.<String>of()) {
-        if (desk.find(group) == null) {
+        // A reading that no other member has shared is more likely wrong than the new one.
+        if (desk.find(group) == null
+            && desk.tenure(group) instanceof Tenure tenure
+            && tenure.companyUs != NEVER) {
           desk.engage(group);
           desk.jobs.tell(group, replica -> replica.afterWallClockStep(stepUs));
         }

@@ -228,6 +228,16 @@ class StoreFleetTest {
     assertThatALaterStampWins(0, 1);
   }
 
+  @Test
+  void butOneThatIsSetRightBeforeItMeetsAnybodyDoes() {
+    net.cutOff.add(nodes.get(0));
+    disk(0).wallErrorUs = 600 * SECOND;
+    join(0, 1);
+    disk(0).wallErrorUs = 0;
+    pass(1);
+    assertThatALaterStampWins(0, 1);
+  }
+
   private void assertThatALaterStampWins(int first, int second) {
     long earlierUs = stampUs(first);
     pass(10);

@@ -136,7 +136,12 @@ class ClaimsTest {
         Files.copy(file, file.resolveSibling("backup")), file, StandardCopyOption.REPLACE_EXISTING);
     first.start();
     assertThat(mayFireAlone()).isFalse();
+    first.full = true;
+    second.put("k", "v");
     camp.link(first, second);
+    assertThat(mayFireAlone()).as("on a full disk").isFalse();
+    first.full = false;
+    camp.runFor(30 * SECOND);
     assertThat(mayFireAlone()).isTrue();
   }
 

@@ -71,6 +71,9 @@ class ReissueTest extends KeptCamp {
     again.kill();
     ana.reboot();
     end(deputy, ana, bo, cy);
+    Node later = camp.node("di");
+    meet(List.of(ana, later), List.of());
+    later.kill();
     meet(List.of(ana, bo, cy), List.of());
     camp.link(ana, bo, cy);
     camp.settle();

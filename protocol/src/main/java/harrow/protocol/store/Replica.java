@@ -127,7 +127,9 @@ public final class Replica {
    */
   public boolean isInStep(boolean needsCompany) {
     return (failure != null || exchange.isInStep())
-        && (exchange.hasCompany() || !(needsCompany || (kept.hasFellows() && claims.areCopied())));
+        && (!needsCompany || exchange.hasCompany())
+        && ((failure == null && (exchange.hasCompany() || !kept.hasFellows()))
+            || !claims.areCopied());
   }
 
   boolean awaitsExpiry() {

@@ -5,6 +5,7 @@ import harrow.crypto.Revocation;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Successors {
   /** Overflow forgets them all. Those that matter are on the disk, and come with their records. */
-  private static final int MAX_NAMES = 4096;
+  private static final int MAX_DEVICES = 4096;
 
   private final Records records;
   private final Map<String, Credential> latest = new HashMap<>();
@@ -47,11 +48,11 @@ final class Successors {
       return null;
     }
     learn(records.self());
-    if (!latest.containsKey(author.name())
+    if (!latest.containsKey(deviceOf(author))
         && records.shelf.note(NoteKinds.SUCCESSOR, idOf(author)) instanceof byte[] note) {
       learn(records.authors.check(note));
     }
-    if (latest.get(author.name()) instanceof Credential next
+    if (latest.get(deviceOf(author)) instanceof Credential next
         && !records.authors.isRevoked(next)
         && next.hasKeysOf(author)) {
       needed.add(next);
@@ -63,13 +64,13 @@ final class Successors {
   /** Takes a credential that the authority has signed. */
   void learn(Credential credential) {
     if (credential.block() > 0 && credential.grants(records.group)) {
-      if (latest.size() >= MAX_NAMES) {
+      if (latest.size() >= MAX_DEVICES) {
         latest.clear();
         unjudged.clear();
       }
-      if (!(latest.get(credential.name()) instanceof Credential known)
+      if (!(latest.get(deviceOf(credential)) instanceof Credential known)
           || known.generation() < credential.generation()) {
-        latest.put(credential.name(), credential);
+        latest.put(deviceOf(credential), credential);
         unjudged.add(credential);
       }
     }
@@ -81,7 +82,7 @@ final class Successors {
       authors
           .get()
           .forEach(author -> {
-            if (latest.get(author.name()) instanceof Credential next
+            if (latest.get(deviceOf(author)) instanceof Credential next
                 && unjudged.contains(next)
                 && next.block() > author.block()
                 && next.hasKeysOf(author)) {
@@ -99,6 +100,10 @@ final class Successors {
   }
 
   private long idOf(Credential credential) {
-    return records.slotOf(RecordKind.CLAIM, credential.name()).rest();
+    return records.slotOf(RecordKind.CLAIM, deviceOf(credential)).rest();
+  }
+
+  private static String deviceOf(Credential credential) {
+    return credential.name() + "/" + HexFormat.of().formatHex(credential.dhKey());
   }
 }
