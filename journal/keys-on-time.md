@@ -36,5 +36,7 @@ These are runs of `narrow-radio` on seeds from 101. The counts swing by a third 
 | that, half the least window, and no gain beyond use: not kept | 15 | 6.7 | 0.9 | 9.5 |
 | all of B874 and B876 | 15 | 4.5 | 0.5 | 8.3 |
 
-**It still fails on nearly every seed** (B71). When a root crashes, its seven children's probes, their messages in flight and their attachments bring 13 kB a second to a site that takes 8.
+On the fresh seeds 201 to 205, `behind-nats` and `narrow-radio-hub` hold on all five, and `narrow-radio` on two.
+
+**It still fails on most seeds** (B71). When a root crashes, its seven children's probes, their messages in flight and their attachments bring 13 kB a second to a site that takes 8.
 Nothing limits what many senders together put on one way in. A share that the receiver advertises would, and was not built.

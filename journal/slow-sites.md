@@ -54,4 +54,6 @@ Crews of four are behind 1.2 Mbit/s, with 100 ms between sites and 300 messages 
 
 Behind NAT a wired local network also gave 6 to 8 s, with every site found. The roots are then on undeclared thin uplinks (B28). Labels gave 1.1 s, but the lab declares the uplinks with them.
 
+After B870 and B875, at 2, 9, 16 and 40 ms, they are 3.9, 8.0, 3.2 and 2.6 s behind NAT, and 1.7, 1.0, 1.5 and 1.7 s without. Again none missed a message.
+
 **Costs.** A vote is two bytes. A node that votes sends 70 kB over its local network once. Older nodes skip the votes, so their links stay far.

@@ -91,6 +91,24 @@ class BeatsTest {
   }
 
   @Test
+  @OpenBug(id = "B302", failsWith = "verdicts")
+  void norAQuietOne() {
+    for (long phaseUs = 0; phaseUs < 250 * MS; phaseUs += 50 * MS) {
+      connect(20, 0, 0);
+      talk(SECOND);
+      pair.network.run(10 * SECOND + phaseUs);
+
+      pair.cut();
+      pair.network.run(FADE_US);
+      pair.network.set(Weather.calm(300 * MS));
+      pair.network.heal();
+      pair.network.run(2 * SECOND);
+
+      assertThat(pair.ann.count(Counter.LINKS_DOWN)).as("verdicts").isZero();
+    }
+  }
+
+  @Test
   void aLinkThatWasLatelyInUseNoticesACutWithinASecond() {
     connect(20, 0, 0);
     talk(SECOND);
