@@ -6,6 +6,6 @@
 
 **Cause.** Each file waited for the answer to the one before, unless a single answer took a second.
 
-**Fix.** After a second in all, the rest go at once, by up to 128 further connections.
+**Fix.** After a second in all, the rest go at once, by up to 128 further connections. A second tester found that the node still made a save for each, so those that wait together now share one.
 
-**Test.** `AnnounceIT.manyShortWaitsDoNotAddUp`.
+**Test.** `AnnounceIT.manyShortWaitsDoNotAddUp` and `StateDirectoryTest.thoseWhoWaitTogetherShareOneSave`.

@@ -21,14 +21,17 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
@@ -53,6 +56,9 @@ public final class StateDirectory implements Closeable {
 
   /** A queue of one: only the newest memory is worth writing. */
   private final AtomicReference<@Nullable Memory> unsaved = new AtomicReference<>();
+
+  /** Each client has one request here at most. */
+  private final BlockingQueue<Consumer<Boolean>> waiting = new LinkedBlockingQueue<>();
 
   /** What tells one file from another at the same path. */
   private record Version(@Nullable Object key, FileTime modified, long bytes) {}
@@ -197,14 +203,23 @@ public final class StateDirectory implements Closeable {
 
   /** Returns at once, and later gives the result of a {@link #flush}, on another thread. */
   public void whenSaved(Consumer<Boolean> saved) {
-    writer.execute(() -> {
-      boolean ok = flushFile() && register.flush();
-      if (spare == null) {
-        saved.accept(ok);
-      } else {
-        spare.whenTried(() -> saved.accept(ok));
-      }
-    });
+    waiting.add(saved);
+    writer.execute(this::flushForWaiting);
+  }
+
+  /** A group commit. With a save each, they would also wait for all that came meanwhile. */
+  private void flushForWaiting() {
+    List<Consumer<Boolean>> batch = new ArrayList<>();
+    if (waiting.drainTo(batch) == 0) {
+      return;
+    }
+    boolean ok = flushFile() && register.flush();
+    Runnable answer = () -> batch.forEach(saved -> saved.accept(ok));
+    if (spare == null) {
+      answer.run();
+    } else {
+      spare.whenTried(answer);
+    }
   }
 
   /** Waits for the disk, and returns whether all that was given to {@link #save} is on it. */

@@ -351,4 +351,19 @@ class StateDirectoryTest {
       assertThat(state.load().peers()).isEqualTo(MEMORY.peers());
     }
   }
+
+  @Test
+  void thoseWhoWaitTogetherShareOneSave(@TempDir Path home) throws Exception {
+    Memory next = new Memory(List.of(), List.of(new byte[] {1}), Map.of());
+    CompletableFuture<Void> allWait = new CompletableFuture<>();
+    CompletableFuture<Boolean> waitedForTheNext = new CompletableFuture<>();
+    try (StateDirectory state = StateDirectory.open(home, _ -> {})) {
+      state.whenSaved(_ -> allWait.join());
+      state.whenSaved(_ -> state.save(next));
+      state.whenSaved(_ -> waitedForTheNext.complete(Files.exists(home.resolve("memory"))));
+      allWait.complete(null);
+
+      assertThat(waitedForTheNext.get()).isFalse();
+    }
+  }
 }
