@@ -11,8 +11,11 @@ A group's long control frames, and its tails beyond a burst, now wait in a sidin
 A courier queued whatever its parent gave it, up to 512 KiB. It now stops at 20 KiB and a second's worth, and the parent sends the rest itself.
 *Cost:* a change of protocol, for a long frame travels in slices. Where a node is in several groups, a roster of over 8 kB shares a far link with messages and starts slowly: by reckoning, two more round trips for 4,096 members.
 
-**Still open.** The peer puts one long frame together at a time, so another group's long frame waits for a hostile one. A buffer for each group would let a peer make a node hold a megabyte for each. Near links have no siding.
+The peer put one long frame together at a time, so another group's roster waited minutes for a hostile one. A buffer for each group would let a peer make a node hold a megabyte for each. So frames now nest: one may interrupt another if it is shorter than what is left, which keeps the old bound on memory.
+*Cost:* three marks of two bytes. Towards an earlier build, frames still go one at a time.
 
-**Test.** `CopiedKeyTest`. A case of `ManyLeavesTest` expected a restarted node's word to confirm a leave, and now loses the leaver's word in a reset instead. `ThinLinkTest.aLongFrameOfAnotherGroupHoldsNoMessageUp` and `LongFrameTest`, whose `aLongFramePassesTheLongest` is expected to fail.
+**Still open.** A group can take half of a shared link, and near links have no siding.
+
+**Test.** `CopiedKeyTest`. A case of `ManyLeavesTest` expected a restarted node's word to confirm a leave, and now loses the leaver's word in a reset instead. `ThinLinkTest.aLongFrameOfAnotherGroupHoldsNoMessageUp` and `LongFrameTest`, and `NestedFramesTest`.
 
 **Found by** review.

@@ -3,6 +3,7 @@ package harrow.protocol.link;
 import static harrow.protocol.wire.MalformedException.require;
 
 import harrow.protocol.wire.Writer;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,19 @@ final class Fragments {
   private static final byte MORE = (byte) 0xfe;
 
   private static final byte LAST = (byte) 0xff;
+
+  /** What follows is another frame, until its last fragment. Then the one before goes on. */
+  static final byte[] NEST = {ESCAPE, (byte) 0xfa};
+
+  /** A build that cannot nest takes this question for a frame of an unknown kind, and skips it. */
+  static final byte[] CAN_YOU_NEST = {ESCAPE, (byte) 0xfb};
+
+  static final byte[] I_CAN_NEST = {ESCAPE, (byte) 0xfc};
+
+  static final int MAX_NESTED = 8;
+
+  /** Together they take no more than one frame may. */
+  private final ArrayDeque<Writer> interrupted = new ArrayDeque<>(0);
 
   private Writer begun = new Writer(0);
 
@@ -43,20 +57,30 @@ final class Fragments {
 
   /** Returns the frame, unless it is a fragment: then the whole that it completes, if any. */
   byte @Nullable [] take(byte[] frame) {
+    if (Arrays.equals(frame, NEST)) {
+      require(interrupted.size() < MAX_NESTED, "frames nested too deep");
+      interrupted.push(begun);
+      begun = new Writer(0);
+      return null;
+    }
     if (!isMarked(frame) || frame[0] == ESCAPE) {
       return unescape(frame);
     }
-    require(begun.size() + frame.length - 1 <= Link.MAX_FRAME_BYTES, "frame too long");
+    require(heldBytes() + frame.length - 1 <= Link.MAX_FRAME_BYTES, "frame too long");
     begun.raw(frame, 1, frame.length - 1);
     if (frame[0] == MORE) {
       return null;
     }
     byte[] whole = begun.toBytes();
-    begun = new Writer(0);
+    begun = interrupted.isEmpty() ? new Writer(0) : interrupted.pop();
     return unescape(whole);
   }
 
   int heldBytes() {
-    return begun.size();
+    int bytes = begun.size();
+    for (Writer each : interrupted) {
+      bytes += each.size();
+    }
+    return bytes;
   }
 }

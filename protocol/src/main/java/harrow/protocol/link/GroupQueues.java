@@ -33,15 +33,24 @@ final class GroupQueues {
     final ArrayDeque<Waiting> queue = new ArrayDeque<>(0);
     long bytes;
     long paidUpUs = LONG_AGO;
+
+    /** Of its first frame: how much has left, and how much of other long ones has passed it. */
+    int sentBytes;
+
+    int passedBytes;
+
+    int length() {
+      return queue.element().frame.length;
+    }
   }
 
   private final Map<String, Backlog> backlogs = new HashMap<>();
   private final ArrayDeque<Backlog> turns = new ArrayDeque<>(0);
 
-  /** The peer puts one frame together at a time: the first of this track, so far as it has left. */
-  private @Nullable Backlog fragmenting;
+  /** Those whose first frames have partly left. Only the latest, which is first, can go on. */
+  private final ArrayDeque<Backlog> fragmenting = new ArrayDeque<>(0);
 
-  private int fragmentedBytes;
+  private boolean peerNests;
   private long bytes;
   private long leftBytes;
 
@@ -69,13 +78,13 @@ final class GroupQueues {
   /** The next frame or fragment, from each group in turn. There must be one. */
   Waiting next() {
     Backlog backlog = turns.remove();
-    while (fragmenting != null && backlog != fragmenting && isLong(backlog.queue.element())) {
+    while (isBehindAnother(backlog) && !mayPass(backlog.length())) {
       turns.add(backlog);
       backlog = turns.remove();
     }
     Waiting first = backlog.queue.element();
-    Waiting next = isLong(first) ? fragment(backlog, first) : first;
-    if (backlog != fragmenting) {
+    Waiting next = isLong(first) ? new Waiting(fragment(backlog), first.urgency, null) : first;
+    if (backlog != fragmenting.peek()) {
       count(backlog, -weightOf(backlog.queue.remove()));
     }
     if (!backlog.queue.isEmpty()) {
@@ -85,12 +94,47 @@ final class GroupQueues {
     return next;
   }
 
-  private Waiting fragment(Backlog backlog, Waiting whole) {
-    int from = fragmentedBytes;
-    int to = Math.min(from + Fragments.BYTES, whole.frame.length);
-    fragmenting = to < whole.frame.length ? backlog : null;
-    fragmentedBytes = fragmenting == null ? 0 : to;
-    return new Waiting(Fragments.cut(whole.frame, from, to), whole.urgency, null);
+  /** Whether two groups have long frames here. */
+  boolean isContended() {
+    return turns.stream().filter(each -> isLong(each.queue.element())).limit(2).count() > 1;
+  }
+
+  void onPeerNests() {
+    peerNests = true;
+  }
+
+  private boolean isBehindAnother(Backlog backlog) {
+    return !fragmenting.isEmpty()
+        && backlog != fragmenting.peek()
+        && isLong(backlog.queue.element());
+  }
+
+  /**
+   * Shortest remaining first, so the peer never holds more than the longest frame. A frame is
+   * passed by its own length at most, so a run of shorter ones cannot starve it.
+   */
+  private boolean mayPass(int length) {
+    return peerNests
+        && fragmenting.size() <= Fragments.MAX_NESTED
+        && fragmenting.stream()
+            .allMatch(each -> Math.max(each.sentBytes, each.passedBytes) + length < each.length());
+  }
+
+  private byte[] fragment(Backlog backlog) {
+    if (backlog != fragmenting.peek()) {
+      fragmenting.forEach(each -> each.passedBytes += backlog.length());
+      fragmenting.push(backlog);
+      backlog.sentBytes = backlog.passedBytes = 0;
+      if (fragmenting.size() > 1) {
+        return Fragments.NEST;
+      }
+    }
+    int from = backlog.sentBytes;
+    backlog.sentBytes = Math.min(from + Fragments.BYTES, backlog.length());
+    if (backlog.sentBytes == backlog.length()) {
+      fragmenting.pop();
+    }
+    return Fragments.cut(backlog.queue.element().frame, from, backlog.sentBytes);
   }
 
   private static boolean isLong(Waiting waiting) {

@@ -2,6 +2,7 @@ package harrow.protocol.link;
 
 import harrow.protocol.station.Promised;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -52,6 +53,8 @@ final class Stream {
 
   private long notesTurnBytes;
   private boolean hadPreamble;
+  private boolean askedToNest;
+  private boolean agreedToNest;
   private long controlDelivered;
   private boolean overflowed;
   private long markedUs;
@@ -103,6 +106,10 @@ final class Stream {
   }
 
   void takeDeferred() {
+    if (!askedToNest && deferred.isContended()) {
+      askedToNest = true;
+      add(Fragments.CAN_YOU_NEST, Urgency.ROUTINE);
+    }
     GroupQueues.Waiting next = deferred.next();
     if (next.key() instanceof Long key) {
       post(key, next::frame);
@@ -172,7 +179,14 @@ final class Stream {
   /** The next frame for the layers above. Messages go first where they may, as they were first. */
   byte @Nullable [] nextFrame() {
     for (byte[] next = nextOfLanes(); next != null; next = nextOfLanes()) {
-      if (fragments.take(next) instanceof byte[] frame) {
+      if (Arrays.equals(next, Fragments.I_CAN_NEST)) {
+        deferred.onPeerNests();
+      } else if (!agreedToNest
+          && Arrays.equals(next, Fragments.CAN_YOU_NEST)
+          && !controlOut.isUnused()) {
+        agreedToNest = true;
+        add(Fragments.I_CAN_NEST, Urgency.ROUTINE);
+      } else if (fragments.take(next) instanceof byte[] frame) {
         return frame;
       }
     }

@@ -17,7 +17,6 @@ import harrow.security.mesh.Bottleneck;
 import harrow.security.mesh.Host;
 import harrow.security.mesh.Implant;
 import harrow.security.mesh.Mesh;
-import harrow.testing.OpenBug;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -98,7 +97,6 @@ class LongFrameTest {
 
   /** A roster of some hundreds is as long. */
   @Test
-  @OpenBug(id = "B52", failsWith = "frames of the other group")
   void aLongFramePassesTheLongest() {
     List<Frame> heard = new ArrayList<>();
     new Implant(bo).record(heard, _ -> true);
