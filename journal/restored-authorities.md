@@ -15,7 +15,7 @@ So it revoked too little ([B509](bugs/B509-restored-authority-revokes-nothing.md
 
 Only those two were built.
 
-**Why a clock.** Take two copies that never meet. In one world A issues ben and then B revokes him; in the other B revokes him and then A issues his replacement. Without clocks both sign the same bytes in both worlds, yet the credential must be void in one and valid in the other.
+**Why a clock.** Copies that never meet have nothing else by which to order numbers. A second reader, a model, showed that numbers are not the only way: a revocation could void every credential that does not cite it. No clock or backup could then revoke too little. That needs a new form of credential, which older nodes would refuse, and was not built.
 
 **How.** `GenerationClock` counts a block for each tenth of a second of the authority's first day, and from then on one for each 800,000th of its age. That is 3 s after a month, 40 s after a year and 7 minutes after ten, and lasts 40 years.
 The time of birth is the beginning of the key's seed. It was first in a file of its own, and a backup without that ran on another clock. An older key counts from 2027.

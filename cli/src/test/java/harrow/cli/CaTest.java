@@ -444,6 +444,17 @@ class CaTest {
     assertThat(show("~/credentials/request").get("name").asText()).isEqualTo("ana");
   }
 
+  @Test
+  void aNewDeputyRevokesWhatACopyHadIssued() throws Exception {
+    copy("ca", "spare");
+    run("issue ~/spare --groups ops --out ~/stolen ben");
+    run("appoint ~/ca north --groups ops --out ~ ben");
+
+    succeed("revoke ~/north ben --out ~");
+
+    assertThat(revocationOfBen().covers(identity("stolen/ben").credential())).isTrue();
+  }
+
   private void copy(String from, String to) throws IOException, InterruptedException {
     assertThat(new ProcessBuilder("cp", "-aT", from, to).directory(home.toFile()).start().waitFor())
         .isZero();

@@ -96,7 +96,7 @@ final class Seat implements Surroundings {
     incarnation = new Incarnation(station.runKey.id(), station.nextJoin());
     tree = new Tree(station, group, Rank.of(group, station.contact()));
     probation = new Probation(station, views);
-    quarantine = new Quarantine(station.agenda, tree, vetting, this::misses);
+    quarantine = new Quarantine(station, tree, vetting, this::misses);
     Offers offers = new Offers(station, links, tree, probation::keepsWaiting, views::hasLeaverOn);
     overlay = new Overlay(station, links, group, tree, offers);
     candidacy = new Candidacy(station, tree);
@@ -151,9 +151,7 @@ final class Seat implements Surroundings {
   }
 
   void receive(Link from, Frame.ForGroup frame) {
-    if (!quarantine.holdsBack(from, frame)) {
-      take(from, frame);
-    }
+    quarantine.receive(from, frame, this::take);
   }
 
   /** The dispatcher is no longer there to catch what is wrong with it. */
@@ -334,7 +332,7 @@ final class Seat implements Surroundings {
   }
 
   boolean ration() {
-    past.ration(rekey.newWeight());
+    past.ration(rekey.newWeight() + quarantine.heldWeight());
     return traffic.ration();
   }
 

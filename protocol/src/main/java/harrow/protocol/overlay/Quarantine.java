@@ -1,7 +1,11 @@
 package harrow.protocol.overlay;
 
 import harrow.crypto.Credential;
+import harrow.protocol.frame.Codec;
 import harrow.protocol.frame.Frame;
+import harrow.protocol.frame.RollCallFrame.Party;
+import harrow.protocol.roster.Member;
+import harrow.protocol.station.Station;
 import harrow.protocol.frame.RollCallFrame;
 import harrow.protocol.frame.RollCallFrame.Answer;
 import harrow.protocol.frame.RollCallFrame.Call;
@@ -33,11 +37,19 @@ public final class Quarantine {
     /** Its latest call or answer. A member is in one attempt at a time (V2). */
     @Nullable RollCallFrame held;
 
+    long weight;
+
     Wait(long sinceUs) {
       this.sinceUs = sinceUs;
     }
+
+    void drop() {
+      held = null;
+      weight = 0;
+    }
   }
 
+  private final Station station;
   private final Agenda agenda;
   private final Tree tree;
   private final Vetting vetting;
@@ -45,8 +57,9 @@ public final class Quarantine {
   private final Map<Link, Wait> waits = new LinkedHashMap<>();
   private Roster roster = Roster.EMPTY;
 
-  public Quarantine(Agenda agenda, Tree tree, Vetting vetting, Predicate<String> isLost) {
-    this.agenda = agenda;
+  public Quarantine(Station station, Tree tree, Vetting vetting, Predicate<String> isLost) {
+    this.station = station;
+    agenda = station.agenda;
     this.tree = tree;
     this.vetting = vetting;
     this.isLost = isLost;
@@ -81,24 +94,46 @@ public final class Quarantine {
             && proved.generation() < roster.get(place).generation());
   }
 
-  /** Keeps back a frame that would make a key with an unvetted device, and says if it did. */
-  public boolean holdsBack(Link from, Frame.ForGroup frame) {
+  /** Hands the frame on, unless it would make a key with an unvetted device. */
+  public void receive(Link from, Frame.ForGroup frame, BiConsumer<Link, Frame.ForGroup> deliver) {
     if (!(frame instanceof RollCallFrame step
         && (step instanceof Call || step instanceof Answer))) {
-      return false;
+      deliver.accept(from, frame);
+    } else if (!isNeighbour(from) || admits(from) || !(waits.get(from) instanceof Wait wait)) {
+      // A roll call itself declines whoever is no neighbour.
+      waits.remove(from);
+      deliver.accept(from, frame);
+    } else if (!hold(wait, step)) {
+      decline(from, step);
+      deliver.accept(from, new Decline(step.group(), step.attempt()));
     }
-    // A roll call declines whoever is no neighbour.
-    if (isNeighbour(from) && !admits(from) && waits.get(from) instanceof Wait wait) {
-      wait.held = step;
-      return true;
+  }
+
+  /** Overflow of the ration leaves that branch for the next call. */
+  private boolean hold(Wait wait, RollCallFrame step) {
+    wait.drop();
+    if (step instanceof Answer answer) {
+      long weight = Codec.encode(answer).length;
+      for (Party party : answer.parties()) {
+        weight += Member.weightOf(party.members().added());
+      }
+      if (!station.rosters.grants(weight, heldWeight() + weight)) {
+        return false;
+      }
+      wait.weight = weight;
     }
-    waits.remove(from);
-    return false;
+    wait.held = step;
+    return true;
+  }
+
+  /** O9: of the answers that are held. */
+  public long heldWeight() {
+    return waits.isEmpty() ? 0 : waits.values().stream().mapToLong(wait -> wait.weight).sum();
   }
 
   public void onReset(Link link) {
     if (waits.get(link) instanceof Wait wait) {
-      wait.held = null;
+      wait.drop();
     }
   }
 
