@@ -10,6 +10,7 @@ import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Promised;
 import harrow.protocol.station.Station;
 import java.util.LinkedHashMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,6 +65,7 @@ final class Probation {
   private final Station station;
   private final Agenda agenda;
   private final Views views;
+  private final Predicate<Channel> isUnvettedJoiner;
   private final LinkedHashMap<String, Record> records = new LinkedHashMap<>();
 
   /** For how long this member has hung from newcomers since its last install. */
@@ -71,7 +73,8 @@ final class Probation {
 
   private long polledUs;
 
-  Probation(Station station, Views views) {
+  Probation(Station station, Views views, Predicate<Channel> isUnvettedJoiner) {
+    this.isUnvettedJoiner = isUnvettedJoiner;
     this.station = station;
     agenda = station.agenda;
     this.views = views;
@@ -121,6 +124,7 @@ final class Probation {
   /** Whether that node is not to be called, heeded or hung from just now. */
   boolean keepsWaiting(Channel link) {
     return hasNoRoomFor(link)
+        || isUnvettedJoiner.test(link)
         || (records.get(link.name()) instanceof Record record
             && (!agenda.due(record.postponedUntilUs)
                 || ((record.shunned || isNewcomer(link))

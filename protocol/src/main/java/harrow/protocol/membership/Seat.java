@@ -95,8 +95,8 @@ final class Seat implements Surroundings {
     this.wantsSignatures = wantsSignatures;
     incarnation = new Incarnation(station.runKey.id(), station.nextJoin());
     tree = new Tree(station, group, Rank.of(group, station.contact()));
-    probation = new Probation(station, views);
     quarantine = new Quarantine(station, tree, vetting, this::misses);
+    probation = new Probation(station, views, quarantine::leavesOut);
     Offers offers = new Offers(station, links, tree, probation::keepsWaiting, views::hasLeaverOn);
     overlay = new Overlay(station, links, group, tree, offers);
     candidacy = new Candidacy(station, tree);

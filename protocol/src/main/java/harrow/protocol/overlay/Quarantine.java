@@ -10,6 +10,8 @@ import harrow.protocol.frame.RollCallFrame;
 import harrow.protocol.frame.RollCallFrame.Answer;
 import harrow.protocol.frame.RollCallFrame.Call;
 import harrow.protocol.frame.RollCallFrame.Decline;
+import harrow.protocol.frame.TreeFrame.Report;
+import harrow.protocol.link.Channel;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Vetting;
 import harrow.protocol.roster.Roster;
@@ -124,6 +126,14 @@ public final class Quarantine {
     }
     wait.held = step;
     return true;
+  }
+
+  /** A joiner loses nothing by waiting for the next call, so no call waits for its vetting. */
+  public boolean leavesOut(Channel link) {
+    return tree.child(link) instanceof Tree.Child child
+        && child.report instanceof Report report
+        && report.view() == 0
+        && !admits(child.link);
   }
 
   /** O9: of the answers that are held. */
