@@ -1,10 +1,10 @@
-# B522: asking before trusting breaks two figures (open)
+# B522: asking before trusting breaks three figures (open)
 
 **Found by** the tests, once [R7](../asking-before-trusting.md) was in.
 
-**How it shows.** A twin takes over in a mean of a little over 5.5 s. The slowest heal of `merge-storm` takes about 6 s, against a bar of 5 s and a deadline of 10 s.
+**How it shows.** A twin takes over in a mean of a little over 5.5 s. The slowest heal of `merge-storm` takes about 6 s, against a bar of 5 s and a deadline of 10 s. In about one draw in nine of `crowd-3`, a send waits up to 2.5 s, against 2 s.
 
-**Cause.** A device now waits while it is asked about. The fix closes a leak, so it stays, and so do both figures. That page says what was tried.
-A third figure, the bytes of a comparison of registers, holds again since the wait left the tree's door.
+**Cause.** A device now waits while it is asked about. The fix closes a leak, so it stays, and so do the figures. That page says what was tried.
+Another figure, the bytes of a comparison of registers, holds again since the wait left the tree's door.
 
-**Test.** `TakeoverTest.evenOnLongPathsIfTheFirstLeavesPolitely`, listed in `security`'s `open-bugs.txt`, and that bar of `merge-storm`, which is expected to break.
+**Test.** `TakeoverTest.evenOnLongPathsIfTheFirstLeavesPolitely`, listed in `security`'s `open-bugs.txt`, and those two bars, which are expected to break. A looser bar beside each still holds.

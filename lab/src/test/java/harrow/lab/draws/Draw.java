@@ -33,7 +33,7 @@ public record Draw(Map<String, Fault> faults, Map<String, Double> figures) {
           .collect(Collectors.toSet());
 
   private static final List<Bar.Figure> COMPARED =
-      List.of(Bar.Figure.WAIT_P99, Bar.Figure.SPLIT_MAX, Bar.Figure.HEAL_MAX);
+      List.of(Bar.Figure.WAIT_P99, Bar.Figure.WAIT_MAX, Bar.Figure.SPLIT_MAX, Bar.Figure.HEAL_MAX);
 
   private static final Pattern CAME =
       Pattern.compile("deadlines at ([0-9.]+) s: .*(?:it came|next event,) at ([0-9.]+) s\\).*");
