@@ -35,7 +35,8 @@ final class Sketches {
       // A call can wait at an edge that is being vetted (R7). The others' baselines break it too.
       all.add(
           seed == 3
-              ? new Trial("crowd-3", draw -> crowd(seed, draw, WAIT_MAX.below(3500))).expectedToBreak("B522", brief)
+              ? new Trial("crowd-3", draw -> crowd(seed, draw, WAIT_MAX.below(3500)))
+                  .expectedToBreak("B522", brief)
               : new Trial("crowd-" + seed, draw -> crowd(seed, draw, brief)));
     }
     for (int sites : List.of(2, 20)) {

@@ -83,7 +83,12 @@ final class Trials {
             SPLIT_P99.atMost(2500),
             HEAL_P99.atMost(3000)),
         file("cascade", 0.25, WAIT_P99.atMost(5000)),
-        file("merge-storm", 1, SPLIT_MAX.atMost(4000), HEAL_MAX.atMost(8500), DROPPED_PERCENT.atMost(2))
+        file(
+                "merge-storm",
+                1,
+                SPLIT_MAX.atMost(4000),
+                HEAL_MAX.atMost(8500),
+                DROPPED_PERCENT.atMost(2))
             .expectedToBreak("B522", HEAL_MAX.atMost(5000)),
         file("root-restarts", 1, EVICTIONS.atMost(0)),
         file(

@@ -92,7 +92,10 @@ class LongFrameTest {
     inAna.say(bo, tail(GROUP, 0, 10));
     link.runFor(20 * SECOND);
 
-    assertThat(heard).map(LongFrameTest::describe).filteredOn(each -> !each.isEmpty()).containsExactly("tail of 10", "tail of 20");
+    assertThat(heard)
+        .map(LongFrameTest::describe)
+        .filteredOn(each -> !each.isEmpty())
+        .containsExactly("tail of 10", "tail of 20");
   }
 
   /** A roster of some hundreds is as long. */
