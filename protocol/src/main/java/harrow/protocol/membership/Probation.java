@@ -82,10 +82,13 @@ final class Probation {
 
   /**
    * An attempt is over here. One that has answered is blamed only if answers may have spoilt it.
+   * One that still had time to answer is not blamed.
    */
   void review(RollCall attempt, boolean mayBeSpoilt) {
     for (Channel child : attempt.called()) {
-      if (isNewcomer(child) && (attempt.sizeBelow(child) == 0 || mayBeSpoilt)) {
+      if (isNewcomer(child)
+          && !attempt.awaits(child)
+          && (attempt.sizeBelow(child) == 0 || mayBeSpoilt)) {
         fail(child, attempt.wasIgnoredBy(child));
       }
     }

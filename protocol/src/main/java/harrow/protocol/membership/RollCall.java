@@ -390,6 +390,10 @@ final class RollCall {
     return answered;
   }
 
+  boolean awaits(Channel child) {
+    return awaited.contains(child);
+  }
+
   boolean awaitsAnswers() {
     return !awaited.isEmpty();
   }
