@@ -12,11 +12,11 @@ So the store got a hunt too: [testing.md](../docs/testing.md#the-stores-hunt) sa
 - **Small bounds need a private copy.** The compiler inlines constants, and shipped code gets no switch for tests. So a seed varies only `Limits`, and `--small` compiles the rest. That has been run on only 24 seeds, which passed.
 
 The first judge was too strict in five ways, each against the documents: it owed a visitor its own messages back, demanded order for a message that had expired, awaited receipts on a watch that the node had ended,
-demanded `caught_up` beside a hung disk, and called a gap false when a message was lost for good.
+demanded `caught_up` beside a hung disk, and called a gap false when a message was lost for good. A second reader found four of those excuses too wide, and they were narrowed.
 
 ## Does it find known bugs?
 
-The aim was ten, and six are proved. Fifteen fixes were taken out of d57290ce, one at a time, by a line or two each. Those of seeds 1 to 500 that have the needed steps, and pass without the mutation, were played for up to 50 s.
+Ten are proved, the first six as follows. Fifteen fixes were taken out of d57290ce, one at a time, by a line or two each. Those of seeds 1 to 500 that have the needed steps, and pass without the mutation, were played for up to 50 s.
 
 | found | first seed | as |
 | --- | --- | --- |
@@ -30,6 +30,19 @@ The aim was ten, and six are proved. Fifteen fixes were taken out of d57290ce, o
 Nine were not found in that time: B400, B404, B406, B409, B410, B411, B440, and both halves of B578. It was not checked that those mutations bring their bugs back.
 The likely reason is that faults fall at random times and devices, and seldom just on a request. Aiming them is the next thing to try.
 
+A second set of fixes was taken out of 61343a42 and f1a598c5. Five of those six were played again: B405, B414, B572 and B576 showed on the same seeds, and B412 no longer did. These showed too, which makes ten on that code. The hunt had itself found the last three.
+
+| found | seed | as |
+| --- | --- | --- |
+| B409, a timer ends the wait for a predecessor | 272 | `OUT_OF_ORDER` |
+| B411, a replacement from an old disk loses | 1702, which breaks other rules with the fix in (B734) | `VANISHED` |
+| B433, an expired replacement is undone | 738 | `NOT_REPLACED` |
+| B669, the echo ends beside a full disk | 31 | `NO_GAP` |
+| B747, acknowledgements are forgotten | 648 | `TOLD_TWICE` |
+| B750, a refused claim fires | 1690 | `REFUSED_ARRIVED` |
+
+B404 and B407 did not show in three minutes.
+
 Before their fixes, the hunt also met a broken order (B409), a keyed message that lost to an older one (B411), and an expired message that passed as fresh. Those were matched by reading, with earlier plans and the stricter judge.
 
 ## New bugs
@@ -41,6 +54,9 @@ Before their fixes, the hunt also met a broken order (B409), a keyed message tha
 | a file never came whole | a holder mended a damaged part, and made no new offer |
 | no gap came | an expiry led to no offer |
 | a message came late and then live | a failed transaction made its author forget what was in flight |
-| two failing disks hold up a third member | [B669](bugs/B669-two-failing-disks.md), still open |
+| two failing disks hold up a third member | [B669](bugs/B669-two-failing-disks.md) |
 
-At d57290ce 9 of seeds 1 to 500 failed. At 24c29aff 3 of 1 to 450 did: 31 and 209 by B669, and 366, which has not been traced.
+At d57290ce 9 of seeds 1 to 500 failed. At 24c29aff 3 of 1 to 450 did: 31 and 209 by B669, and 366 likewise.
+
+Of seeds 1 to 3,000 at 61343a42, 17 failed. Twelve had a needless gap. In the seven of them that were traced, a newcomer could not tell whether a message had left it out (H11). One was B750, and one B734.
+In two the hunt had handed requests to a frozen node. In one, a gap came before the expiry of a message whose only holder hung.

@@ -123,6 +123,38 @@ class ReissueTest extends KeptCamp {
     assertThat(second.values()).containsEntry("ford", "closed");
   }
 
+  @Test
+  void itsValuesOutlastAnEndThatItHearsOfBeforeItsRestart() {
+    Node di = camp.node(camp.ca.issue("di", GRANTS, Entropy.seeded(7)), 0);
+    di.put("ford", "closed");
+    var deputy = camp.ca.appoint(List.of("di"), GRANTS, camp.entropy);
+    var next = camp.ca.issue("di", GRANTS, Entropy.seeded(7));
+    end(deputy, di);
+    camp.settle();
+    di.kill();
+    Node again = camp.node(next, 0);
+    end(deputy, again);
+    camp.settle();
+    assertThat(again.values()).containsEntry("ford", "closed");
+  }
+
+  @Test
+  void itKeepsWhatAThiefOverwritesOfItsEarlierKeys() {
+    Node first = issueDi();
+    first.put("ford", "closed");
+    first.kill();
+    Node second = issueDi();
+    camp.link(second, bo);
+    camp.settle();
+    bo.put("ford", "open");
+    camp.settle();
+    revoke(bo, second);
+    camp.settle();
+    assertThat(second.page().values().getLast().record().draft().payload().bytes())
+        .asString()
+        .isEqualTo("closed");
+  }
+
   private Node issueDi() {
     return camp.node(camp.ca.issueInLine("di", GRANTS, camp.entropy), 0);
   }

@@ -39,7 +39,10 @@ final class Successors {
 
   /** Whether a thief may have signed under that credential. */
   boolean isVoid(Credential author) {
-    return records.authors.isRevoked(author) && of(author) == null;
+    return records.authors.isRevoked(author)
+        && of(author) == null
+        // This node may have yet to be restarted with its next credential.
+        && (!records.hasOwnKey(author) || isLost(author.name(), author.generation()));
   }
 
   /** The valid credential that has that revoked one's key. It writes nothing. */
