@@ -303,7 +303,14 @@ final class Broker {
 
   /** Whether the bridge is out of a group that these filters need. */
   boolean isDeafTo(Subscriptions filters) {
-    return used.leaveUnserved(filters);
+    List<String> joined = groups();
+    return joined.stream()
+            .anyMatch(group -> lanes.of(group).view().isEmpty() && filters.needs(group))
+        || filters.copy().keySet().stream()
+            .filter(filter -> !local.covers(filter) && !local.sharesFirstLevel(filter))
+            .map(Topics::firstLevel)
+            .anyMatch(group ->
+                !group.startsWith("$") && !Topics.hasWildcard(group) && !joined.contains(group));
   }
 
   LocalTopics local() {

@@ -216,7 +216,10 @@ final class Connection extends SimpleChannelInboundHandler<MqttMessage> {
 
   private void dispatch(Accepted parts, MqttMessage message) {
     Session session = parts.session();
-    session.onHeard();
+    if (!(message instanceof MqttPublishMessage)) {
+      // Clients publish without waiting for their CONNACK.
+      session.onHeard();
+    }
     switch (message.fixedHeader().messageType()) {
       case PUBLISH -> {
         if (message.fixedHeader().qosLevel() == MqttQoS.AT_MOST_ONCE && isServed()) {

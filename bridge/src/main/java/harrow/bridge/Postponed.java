@@ -47,16 +47,21 @@ final class Postponed {
 
   /** Returns false if there is no room even for that. */
   boolean add(String group, String id, Optional<Dated> message) {
-    if (count >= MOST) {
-      return false;
+    boolean hasRoom = count < MOST;
+    if (hasRoom) {
+      restore(group, id);
+      message.ifPresent(held -> hold(id, held));
     }
+    return hasRoom;
+  }
+
+  /** Takes one that had room in an earlier run, here or in the inbox. */
+  void restore(String group, String id) {
     Line line =
         byGroup.computeIfAbsent(group, _ -> new Line(new LinkedHashMap<>(), new TreeMap<>()));
     if (line.ids.putIfAbsent(id, ++places) == null) {
       count++;
-      message.ifPresent(held -> hold(id, held));
     }
-    return true;
   }
 
   void hold(String id, Dated message) {

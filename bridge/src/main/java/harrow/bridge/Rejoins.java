@@ -17,9 +17,6 @@ final class Rejoins {
   /** Those that only an earlier run was in. The device may have left them since. */
   private final Set<String> inherited = new HashSet<>();
 
-  /** Those that the device has left. */
-  private final Set<String> left = new HashSet<>();
-
   Rejoins(Groups groups, Lanes lanes, KeptCursors cursors, Consumer<String> log) {
     this.groups = groups;
     this.lanes = lanes;
@@ -29,12 +26,6 @@ final class Rejoins {
 
   List<String> all() {
     return List.copyOf(used);
-  }
-
-  /** Whether a client with these filters goes on missing messages. */
-  boolean leaveUnserved(Subscriptions filters) {
-    return used.stream().anyMatch(group -> lanes.of(group).view().isEmpty() && filters.needs(group))
-        || left.stream().anyMatch(filters::names);
   }
 
   void inherit(String group) {
@@ -47,14 +38,12 @@ final class Rejoins {
   void onView(String group) {
     used.add(group);
     inherited.remove(group);
-    left.remove(group);
     cursors.follow(group);
   }
 
   void onLeft(String group, String reason) {
     if (!Groups.PASSING.contains(reason)) {
       used.remove(group);
-      left.add(group);
       inherited.remove(group);
     }
   }

@@ -87,9 +87,13 @@ record SavedSession(
         clientId, groups, expiryMs, awayUntilMs, filters, clearings(), origin, ids, Map.of());
   }
 
+  Stream<Inbox.Owed> messages() {
+    return Stream.concat(owed.stream(), followers.values().stream().flatMap(List::stream));
+  }
+
   /** The node gives every value again, but not what was cleared before the bridge stopped. */
   private List<Inbox.Owed> clearings() {
-    return Stream.concat(owed.stream(), followers.values().stream().flatMap(List::stream))
+    return messages()
         .filter(each -> each.dated().publication().retain() && each.dated().publication().isEmpty())
         .map(each ->
             new Inbox.Owed(

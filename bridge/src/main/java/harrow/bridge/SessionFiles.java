@@ -116,7 +116,7 @@ final class SessionFiles implements AutoCloseable {
     }
     for (SavedSession session : sessions) {
       replace(fileOf(session.clientId()), session.encode(now, payloads));
-      needs.put(fileOf(session.clientId()), payloads.name());
+      needs.put(fileOf(session.clientId()), payloads.isNeededBy(session) ? payloads.name() : "");
     }
   }
 

@@ -5,7 +5,6 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -97,8 +96,7 @@ final class Sessions {
         saved.owed().forEach(session.inbox::restore);
         saved
             .postponed()
-            .forEach((group, ids) ->
-                ids.forEach(id -> session.postponed.add(group, id, Optional.empty())));
+            .forEach((group, ids) -> ids.forEach(id -> session.postponed.restore(group, id)));
         saved
             .followers()
             .forEach((id, all) -> all.forEach(each -> session.postponed.follow(id, each)));

@@ -25,13 +25,17 @@ final class SharedPayloads {
   SharedPayloads(List<SavedSession> sessions) {
     Set<Publication> seen = new HashSet<>();
     sessions.stream()
-        .flatMap(session ->
-            Stream.concat(
-                session.owed().stream(),
-                session.followers().values().stream().flatMap(List::stream)))
-        .map(owed -> owed.dated().publication())
+        .flatMap(SharedPayloads::publicationsOf)
         .filter(publication -> !seen.add(publication))
         .forEach(publication -> places.putIfAbsent(publication, places.size()));
+  }
+
+  private static Stream<Publication> publicationsOf(SavedSession session) {
+    return session.messages().map(owed -> owed.dated().publication());
+  }
+
+  boolean isNeededBy(SavedSession session) {
+    return publicationsOf(session).anyMatch(places::containsKey);
   }
 
   String name() {

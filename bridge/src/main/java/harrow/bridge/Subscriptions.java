@@ -80,10 +80,6 @@ final class Subscriptions {
         .collect(Collectors.toMap(Map.Entry::getKey, each -> each.getValue().qos().value()));
   }
 
-  boolean names(String group) {
-    return entries().anyMatch(each -> Topics.firstLevel(each.getKey()).equals(group));
-  }
-
   boolean needs(String group) {
     return entries().anyMatch(each -> Topics.needs(each.getKey(), group));
   }

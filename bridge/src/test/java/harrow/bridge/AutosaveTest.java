@@ -10,6 +10,7 @@ import harrow.client.KeptEvent;
 import harrow.client.KeptMessage;
 import harrow.client.Payload;
 import harrow.client.StoreEvent;
+import harrow.testing.OpenBug;
 import io.netty.handler.codec.mqtt.MqttProperties;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -242,6 +243,7 @@ class AutosaveTest {
       rig.connect(connect + "8206 0001 000167 01" + "e000");
     }
     rig.deliver("x".repeat(50_000));
+    rig.connect(STORED + "e000");
     stop();
     assertThat(filesEndingIn("").stream().mapToLong(file -> file.toFile().length()).sum())
         .as("the bytes saved")
@@ -278,6 +280,20 @@ class AutosaveTest {
   }
 
   @Test
+  void andSoDoMoreThanCanBePostponed() throws IOException {
+    chosen = false;
+    start();
+    rig.say(STORED + "8206 0001 000167 01" + "e000");
+    for (int i = 0; i < 115_000; i++) {
+      rig.broker.on(new KeptEvent.Arrived(kept("m" + i, true), ""));
+    }
+    stop();
+
+    start();
+    assertThat(rig.broker.sessions().all().getFirst().postponed.of("g").size()).isEqualTo(115_000);
+  }
+
+  @Test
   void andSoDoesAClearing() throws IOException {
     chosen = false;
     start();
@@ -302,6 +318,24 @@ class AutosaveTest {
 
     assertThat(rig.joined).isEmpty();
     assertThat(rig.followed).isEmpty();
+
+    stop();
+    start();
+    rig.connect(STORED + "e000");
+    assertThat(rig.connect(STORED)).as("it goes on missing messages").isEqualTo(ACCEPTED);
+  }
+
+  @Test
+  @OpenBug(id = "B922", failsWith = "after an emptied disk")
+  void aGroupIsJoinedOnceItsNodeHasLearnedAgainThatItBelongs() throws IOException {
+    rig.say(STORED + "8206 0001 000167 01" + "e000");
+    stop();
+    resigned = List.of("g");
+    start();
+    rig.resigned.clear();
+    rig.pass(60_000);
+
+    assertThat(rig.joined).as("after an emptied disk").contains("g");
   }
 
   @Test

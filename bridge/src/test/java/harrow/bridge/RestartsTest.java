@@ -3,6 +3,7 @@ package harrow.bridge;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.client.Event;
+import harrow.testing.OpenBug;
 import org.junit.jupiter.api.Test;
 
 /** What a client is owed when it, or the node, has been restarted. */
@@ -14,6 +15,17 @@ class RestartsTest extends Rig {
     sent.clear();
     regainTheNode();
     assertThat(sent).map(Sent::body).containsExactly("1", "2");
+  }
+
+  @Test
+  @OpenBug(id = "B922", failsWith = "the last that is sent")
+  void norDoesThatComeAgainAfterIt() {
+    say(STORED + "3206 000167 0001 31" + "3406 000167 0002 32");
+    loseTheNode();
+    channel.close();
+    regainTheNode();
+    connect(STORED + "3a06 000167 0001 31" + "3c06 000167 0002 32");
+    assertThat(sent.getLast().body()).as("the last that is sent").isEqualTo("2");
   }
 
   @Test
@@ -38,7 +50,7 @@ class RestartsTest extends Rig {
     say(STORED + "8206 0001 000167 01" + "e000");
     loseTheNode();
     regainTheNode();
-    connect(STORED);
+    connect(STORED + publish("g", "before any CONNACK"));
     channel.close();
 
     assertThat(connect(STORED)).isEqualTo(ACCEPTED);

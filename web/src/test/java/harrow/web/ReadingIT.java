@@ -71,7 +71,7 @@ class ReadingIT extends AtAScriptedNode {
 
   @Test
   void aValueShowsItsKeyAndAClearingSaysSo() throws Exception {
-    String put = "'from':'ben/1','proved':true,'key':'north-bridge','text':'closed',";
+    String put = "'from':'ben/1','proved':true,'key':'north-bridge','text':'[urgent] closed',";
     node.tell("message", put + "'seq':1,'stamp':'1'");
     node.tell("message", put + "'seq':2,'stamp':'2','cleared':true");
     phone.row("north-bridge = closed");

@@ -142,12 +142,11 @@ final class Room {
   }
 
   void onValue(Event.Message message, Value value) {
-    String text =
-        value.key() + (value.cleared() ? " is cleared" : " = " + Speech.textOf(value.payload()));
+    Speech said = Speech.of(value.payload());
+    String text = value.key() + (value.cleared() ? " is cleared" : " = " + said.text());
+    Speech shown = new Speech(said.person(), said.urgent(), said.waitedMin(), text);
     String key = key(message.view(), message.seq());
-    transcript.add(
-        Entry.line(
-            group, key, message.from().name(), message.proved(), new Speech("", false, 0, text)));
+    transcript.add(Entry.line(group, key, message.from().name(), message.proved(), shown));
   }
 
   void onForgery(Event.Forgery forgery) {

@@ -27,7 +27,7 @@ public record Speech(String person, boolean urgent, int waitedMin, String text) 
 
   private static final Pattern LIKE_A_LABEL = Pattern.compile("(?:\\[] )*+" + LABEL);
 
-  static String textOf(Payload payload) {
+  private static String textOf(Payload payload) {
     return Payload.of(payload.bytes()) instanceof Payload.Text(String text)
         ? text
         : "(" + payload.bytes().length + " bytes of data)";
