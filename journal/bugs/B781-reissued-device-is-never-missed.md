@@ -9,3 +9,6 @@
 **Fix.** A node that starts under a later credential signs its joins again, and sends them to its peers as it would a leave (G8).
 
 **Test.** `OutlastingTest.aDeviceWithoutAClientStillBelongsOnceItsEarlierCredentialIsRevoked`.
+
+**Two more ways,** from a later tester. A device that was off at its deputy's end had signed nothing new, and stopped belonging. The register now keeps a registration whose credential was only superseded.
+And a device that was signed again with its own key lost the time of its join (G15), so it was not added to a kept message. Both have tests in `SeniorityTest`.

@@ -5,6 +5,7 @@ import harrow.protocol.api.Seniority;
 import harrow.protocol.api.Seniority.Join;
 import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Roster;
+import harrow.protocol.station.CredentialName;
 import harrow.protocol.station.Station;
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class JoinTimes {
   private final Station station;
   private final Map<String, Join> others = new HashMap<>();
+  private final Map<String, CredentialName> credentials = new HashMap<>();
   private final Map<String, byte[]> records = new LinkedHashMap<>();
   private long ownUs = Seniority.NOT_YET;
   private Roster firstView = Roster.EMPTY;
@@ -58,6 +60,7 @@ final class JoinTimes {
       }
     } else if (join == null) {
       others.remove(device);
+      credentials.remove(device);
       records.remove(device);
     } else {
       int generation = join.credential().generation();
@@ -65,11 +68,11 @@ final class JoinTimes {
       Join next =
           held != null
                   && (held.generation() == generation
-                      || (station.credentials.find(join.credential()) instanceof Credential wider
-                          && wider.follows(held.generation())))
+                      || isSameDevice(credentials.get(device), join.credential()))
                   && Serials.showNoLeave(held.serial(), join.serial())
               ? new Join(generation, join.serial(), held.knownUs(), held.sawItArrive())
               : new Join(generation, join.serial(), uptimeUs(), false);
+      credentials.put(device, join.credential());
       if (!next.equals(held)) {
         put(device, next);
       }
@@ -122,6 +125,14 @@ final class JoinTimes {
     Writer out = new Writer(48).text(device).id(station.boot.id());
     out.number(join.generation()).number(join.serial()).id(join.knownUs());
     records.put(device, out.flag(join.sawItArrive()).toBytes());
+  }
+
+  private boolean isSameDevice(@Nullable CredentialName earlier, CredentialName later) {
+    return earlier != null
+        && station.credentials.find(later) instanceof Credential next
+        && (next.follows(earlier.generation())
+            || (station.credentials.find(earlier) instanceof Credential last
+                && next.hasKeysOf(last)));
   }
 
   private boolean isSelf(String device) {

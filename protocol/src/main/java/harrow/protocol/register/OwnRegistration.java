@@ -196,12 +196,13 @@ final class OwnRegistration {
   }
 
   private void sign(boolean joins) {
-    // The numbers go on under a new grant, so that they still show whether a leave lies between.
+    // The numbers go on under a new credential, so that they still show whether a leave lies
+    // between.
     int last =
         held() instanceof Registration held
             ? held.serial()
             : register.find(station.identity.name()) instanceof Registration before
-                    && signer().credential().follows(before.credential().generation())
+                    && before.credential().generation() < signer().credential().generation()
                 ? before.serial()
                 : 0;
     int serial = joins ? Serials.joinAfter(last) : Serials.leaveAfter(last, owed.tag);

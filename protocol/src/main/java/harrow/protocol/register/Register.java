@@ -2,6 +2,7 @@ package harrow.protocol.register;
 
 import harrow.crypto.Credential;
 import harrow.crypto.Hash;
+import harrow.crypto.Revocation;
 import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.station.Agenda;
@@ -301,8 +302,11 @@ final class Register {
     return found;
   }
 
+  /** A device that was issued again before its deputy's end still belongs, though it may be off. */
   private boolean isRevoked(CredentialName credential) {
-    return station.revocations.covers(credential.device(), credential.generation());
+    return station.revocations.covers(credential.device(), credential.generation())
+        && !Revocation.supersedesOnly(
+            station.revocations.generations().getOrDefault(credential.device(), 0));
   }
 
   Absent absentFrom(Roster roster) {

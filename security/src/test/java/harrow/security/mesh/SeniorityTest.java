@@ -5,14 +5,21 @@ import static harrow.protocol.station.Agenda.SECOND;
 import static harrow.security.mesh.Mesh.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harrow.crypto.CredentialFiles;
+import harrow.crypto.DeviceKey;
+import harrow.crypto.Identity;
 import harrow.protocol.api.Memory;
 import harrow.protocol.api.Seniority;
 import harrow.protocol.frame.DeviceFrame.Resign;
 import harrow.protocol.frame.Frame;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -78,6 +85,58 @@ class SeniorityTest {
     mesh.runFor(600 * SECOND);
 
     assertThat(told).filteredOn(Resign.class::isInstance).hasSizeBetween(1, 4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCredentialFromBeyondADeputyKeepsItOnlyWithTheSameKey(
+      boolean sameKey, @TempDir Path directory) throws IOException {
+    DeviceKey key = DeviceKey.create(mesh.entropy);
+    Host earlier = joinAndStop(enrol(key, directory));
+    long knownUs = at(witness).others().get("eve").knownUs();
+    var _ = mesh.ca.appoint(List.of("eve"), List.of(GROUP), mesh.entropy);
+    Identity later = enrol(sameKey ? key : DeviceKey.create(mesh.entropy), directory);
+    mesh.start(later, "far").restart(earlier.disk()).join(GROUP);
+    mesh.runFor(20 * SECOND);
+
+    Seniority.Join after = at(witness).others().get("eve");
+    assertThat(after.generation()).isEqualTo(later.credential().generation());
+    assertThat(after.knownUs() == knownUs).isEqualTo(sameKey);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDeviceThatIsOffOutlastsItsDeputyOnlyIfItWasIssuedAgain(boolean again) {
+    joinAndStop(mesh.enrol("eve", GROUP));
+    var deputy = mesh.ca.appoint(List.of("eve"), List.of(GROUP), mesh.entropy);
+    if (again) {
+      mesh.enrol("eve", GROUP);
+    }
+    witness.revoke(mesh.ca.revoke(deputy.warrants().getFirst()).encode());
+    Host newcomer = mesh.start(mesh.enrol("newcomer", GROUP), "far").join(GROUP);
+    mesh.runFor(20 * SECOND);
+
+    for (Host host : List.of(witness, newcomer)) {
+      var absence = host.status().groups().getFirst().absence();
+      assertThat(absence.missing()).isEqualTo(again ? List.of("eve") : List.of());
+      assertThat(absence.complete()).isTrue();
+    }
+  }
+
+  private Host joinAndStop(Identity device) {
+    Host host = mesh.start(device, "far").join(GROUP);
+    mesh.runFor(10 * SECOND);
+    host.freeze(true);
+    mesh.runFor(10 * SECOND);
+    return host;
+  }
+
+  private Identity enrol(DeviceKey key, Path directory) throws IOException {
+    Path home = Files.createTempDirectory(directory, "eve");
+    CredentialFiles.saveDeviceKey(home, key);
+    CredentialFiles.saveCredential(
+        home, mesh.ca.sign(key.request("eve"), List.of(GROUP)), mesh.ca.authority());
+    return CredentialFiles.loadIdentity(home);
   }
 
   private static Seniority at(Host host) {
