@@ -307,7 +307,8 @@ final class Broker {
     return joined.stream()
             .anyMatch(group -> lanes.of(group).view().isEmpty() && filters.needs(group))
         || filters.copy().keySet().stream()
-            .filter(filter -> !local.covers(filter) && !local.sharesFirstLevel(filter))
+            .filter(filter -> !local.covers(filter))
+            .filter(filter -> !(Topics.hasWildcard(filter) && local.sharesFirstLevel(filter)))
             .map(Topics::firstLevel)
             .anyMatch(group ->
                 !group.startsWith("$") && !Topics.hasWildcard(group) && !joined.contains(group));
