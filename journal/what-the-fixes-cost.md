@@ -124,3 +124,17 @@ The costs that a user is likeliest to meet:
 - **Bridges** put other envelopes around retained values (B6, B127, B131, B188, B248, B249). Upgrade a group's bridges together. One that listens beyond loopback needs `--password-file` or `--allow-anonymous` (B46).
 - **The socket** has `sure_date_ms` in a `message`, and the library's `Event.Message` one more component (B248).
 - **Credentials.** Each issue of a name is a new generation (B42). Old credentials and state directories still work. A node keeps a second copy of the revocations beside its credentials (B140), and its service needs `KillMode=process` (B111).
+
+## Since 7f75c2a6
+
+The commits ran in turn, three times each, on a 32-core machine that ran nothing else. No run is left out. [performance.md](../docs/performance.md) has the whole table of `relief-300`, in which no run broke a promise.
+
+| | 7f75c2a6 | with the fixes | at |
+| --- | --- | --- | --- |
+| `relief-300`, wait p99, ms | 731, 686, 675 | 1,912, 1,372, 1,643 | 5e3811e3 |
+| plain sends of 256 bytes a second (`rates.py --only socket`) | 79,459, 82,055, 80,868 | 67,430, 76,085, 78,386 | 5e3811e3 |
+| kept sends of 200 bytes a second (`store-costs kept`) | 4,553, 3,255, 3,828 | 4,237, 3,526, 4,270 | 3d9d4dcc |
+| one kept send until it is `stable`, ms | 2.2, 2.3, 2.3 | 2.8, 2.8, 2.8 | 3d9d4dcc |
+
+So the p99 has more than doubled, and a split takes twice as long. This has not been traced to single fixes. B302 accounts for about 0.25 s of a split.
+A guess for the rest: the calm waits rose most, groups formed 11 s sooner, and the machine was full for some seconds. Since B873 cuts the drill short, the nodes may still be compiling when the traffic begins.
