@@ -3,6 +3,17 @@
 **The problem.** Of 300 random networks (seeds 1000 to 1299), four missed a deadline at 19e63bcf, and seven left a reachable member out of a view. `narrow-radio` failed on every seed.
 Each was traced, frame by frame, on the simulator.
 
+## The result
+
+| the same 300 networks | failed | evicting | stretch p50, p95 | calm stretch p50, p95 |
+| --- | --- | --- | --- | --- |
+| 19e63bcf | 4 | 7 | 1.23, 4.20 | 1.95, 3.17 |
+| d110eefa, with all other fixes up to then | 2 | 6 | 1.34, 4.80 | 1.95, 3.08 |
+
+Stretch is a wait over what the network allows. B302's slower verdict should explain some of its rise, but was not measured apart.
+**The aim of none is not met, and counts this small may differ by chance.** The four that failed now hold, and two others fail: a root's crash on dishes (1022) and fourteen leaves at 550 ms (1284). Of the six, only 1108 and 1280 evicted before; in 1280 one lost dial now does it.
+`hunt-3520` fails none of 120 draws, against 30 of 234 in its baseline. `churn-on-dishes` and `quiet-radio` are still worse than theirs.
+
 ## Where the time went
 
 | class | networks | what happened |
