@@ -21,6 +21,7 @@ import harrow.protocol.store.Had;
 import harrow.protocol.store.Kept;
 import harrow.protocol.store.PostReader;
 import harrow.protocol.store.Unread;
+import harrow.testing.OpenBug;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -288,6 +289,27 @@ class ConsumersTest {
     keep(60, "cross now");
 
     assertThat(hearer.await(Notice.Message.class).message().dateMs()).isPresent();
+  }
+
+  @Test
+  @OpenBug(id = "B911", failsWith = "the last that is told")
+  void aSocketClientIsToldNoLiveMessageAfterItsReplacement() {
+    Client hearer = consumer("sub");
+    for (Priority priority : List.of(Priority.BULK, Priority.URGENT)) {
+      for (int i = 0; i < (priority == Priority.BULK ? 12 : 1); i++) {
+        String text = priority == Priority.BULK ? "go ".repeat(20_000) : "cancel";
+        var send =
+            new Request.Send(
+                GROUP, "r", new Payload(text.getBytes(UTF_8), true), 30_000, 0, priority, "");
+        ask(sender, new KeptRequest.Keep(send, 60, "convoy", null));
+      }
+      pair.runFor(MS);
+    }
+    pair.runFor(20 * SECOND);
+
+    assertThat(textsOf(hearer).getLast().substring(0, 2))
+        .as("the last that is told")
+        .isEqualTo("ca");
   }
 
   private void keepSince(long ageMs, int keepS, String text) {
