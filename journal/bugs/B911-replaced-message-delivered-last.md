@@ -8,4 +8,4 @@
 
 **Fix.** Kept events have `order`, and the library tells no consumer or follower of a keyed message whose proved replacement it has told that one. At first any live copy counted, and a tester found that a follower behind a slow disk then got nothing of a steady flow. A socket program must compare, as it does with a value's stamp. To hold the replacement back at its sender would have served those programs too, but an urgent message must not wait for a bulk one.
 
-**Test.** `KeepingTest.aKeyedMessageThatItsReplacementHasOvertakenIsNotTold`.
+**Test.** `KeepingTest.aKeyedMessageThatItsReplacementHasOvertakenIsNotTold`. `ConsumersTest.aSocketClientIsToldNoLiveMessageAfterItsReplacement` is expected to fail.
