@@ -4,7 +4,7 @@
 
 **Cause.** A group's clock travelled only in the exchange, which an unused store never began.
 
-**Fix.** A member tells each new parent its wall clock, in one piece of 12 bytes. The exchange begins if one is over a second ahead, or a wall clock is set after it has had company. At first one that was set right alone also kept its old reading, and lost by an hour. Beginning it always would start the store's thread at every node, and cost an echo in every view.
+**Fix.** A member tells each new parent its wall clock, in one piece of 12 bytes. The exchange begins if one is over a second ahead. A clock that is set wrong during the split is still open. Keeping the reading from before a step was built and undone, since clocks that were set right after a boot then stayed wrong. Beginning it always would start the store's thread at every node, and cost an echo in every view.
 
 **Test.** `StoreFleetTest.sidesThatHaveMetAgreeOnTheTimeEvenIfNobodyHadStoredAnything` and `norDoesAClockThatIsSetInTheSplitCount`.
 

@@ -91,12 +91,13 @@ public final class CertificateAuthority {
    * revocation.
    */
   public Identity issueInLine(String name, List<String> grants, Entropy entropy) {
+    // A revocation or a deputy leaves the ledger at the end of a block.
     int generation =
-        valid()
-            .filter(each -> each.name().equals(name))
-            .mapToInt(Credential::generation)
-            .findFirst()
-            .orElse(nextGeneration(name));
+        ledger.get(name) instanceof Entry last
+                && !last.revoked()
+                && last.generation() < endOfBlock(last.generation())
+            ? last.generation()
+            : nextGeneration(name);
     Secret line = seed.derive("device line", (name + "/" + generation / BLOCK).getBytes(UTF_8));
     DeviceKey device = DeviceKey.ofLine(line, entropy);
     line.erase();

@@ -195,7 +195,7 @@ final class StoreDesk implements Bulk.Listener {
     if (!groups.isEmpty() || outputs.hasRecords()) {
       followRevocations();
     }
-    idleClocks.advance(nowUs, tenures.keySet());
+    idleClocks.advance();
     boolean wasOverdue = isDiskOverdue();
     store.poll(outputs);
     store.look(nowUs);

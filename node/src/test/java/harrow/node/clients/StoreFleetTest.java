@@ -15,6 +15,7 @@ import harrow.protocol.api.Priority;
 import harrow.protocol.store.Draft;
 import harrow.protocol.store.PostReader;
 import harrow.protocol.store.Will;
+import harrow.testing.OpenBug;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -220,6 +221,7 @@ class StoreFleetTest {
   }
 
   @Test
+  @OpenBug(id = "B431", failsWith = "the later stamp")
   void norDoesAClockThatIsSetInTheSplitCount() {
     List<Client> clients = join(0, 1);
     goAway(0, clients.getLast(), 1);

@@ -47,7 +47,7 @@ final class Overwritten {
     long putUs = StandIn.putUs(value);
     Credential author = value.author();
     if (putUs > latestUs(slot)) {
-      Writer out = new Writer(32).id(putUs).text(author.name()).number(author.generation());
+      Writer out = new Writer(32).id(putUs).blob(author.encode());
       records.shelf.putNote(NoteKinds.OVERWRITTEN, slot.rest(), out.toBytes());
     }
     SignedRecord record = value.record();
@@ -68,7 +68,7 @@ final class Overwritten {
     }
     Reader in = new Reader(note);
     long putUs = in.id();
-    return records.authors.isRevoked(in.text(), in.upTo(Integer.MAX_VALUE)) ? 0 : putUs;
+    return records.successors.isVoid(records.authors.check(in.blob())) ? 0 : putUs;
   }
 
   /** This node's last value of that key, unless it has expired. */

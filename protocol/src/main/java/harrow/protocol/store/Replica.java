@@ -161,13 +161,6 @@ public final class Replica {
     exchange.onLoss();
   }
 
-  /** The wall clock has just been set by so much, and had served as the group's until then. */
-  public void afterWallClockStep(long stepUs) {
-    if (!records.savedClock.isOnDisk() && !exchange.hasOffers()) {
-      records.clock.resume(records.wallUs() - stepUs);
-    }
-  }
-
   /** Some live records were not passed to {@link #onLive}. */
   public void onMissed() {
     exchange.fetchAgain();

@@ -134,11 +134,6 @@ final class SavedClock {
     return sleptUs;
   }
 
-  boolean isOnDisk() {
-    load();
-    return isOnDisk;
-  }
-
   /** Returns when to look again. */
   long saveAnyJump() {
     if ((isOnDisk || Math.abs(clock.nowUs() - storage.wallUs()) > AGREEMENT_US) && hasJumped()) {

@@ -12,9 +12,10 @@ class EqualRevocationsTest {
   @Test
   void nodesKeepTheAuthoritysStatementWhicheverTheyHearFirst() {
     CertificateAuthority ca = CertificateAuthority.create(Entropy.system());
+    byte[] authoritys = ca.revoke("cho", 99).encode();
     CertificateAuthority deputy = ca.appoint(List.of("cho"), List.of("ops"), Entropy.system());
-    byte[] authoritys = ca.revoke("cho").encode();
-    byte[] deputys = deputy.revoke("cho", 1099).encode();
+
+    byte[] deputys = deputy.revoke("cho", 99).encode();
     for (var order : List.of(List.of(authoritys, deputys), List.of(deputys, authoritys))) {
       Revocations known = new Revocations(ca.authority());
       order.forEach(known::offer);
