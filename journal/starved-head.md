@@ -34,6 +34,8 @@ A build that logged every member's place each second showed two causes in the ru
 | any fit child will do, and a root stands aside at a merge | 0 | 1.0 | 7,405; 0 |
 | a root stands aside at any view (kept) | 0; 0; 0; 0; 0 | 0.7 to 1.6 | |
 
+Those five had a load of 26 to 45 on 32 cores. **Five more, at loads of 77 to 174, missed 0; 4,183; 0; 11,868 and 4,724.** The two failures that were read had over 4,000 waiting before the first crash, and so before the root could move. In the worst, a client was also put out as slow.
+
 Waiting for a merge, whose deadline has room for a second view, was a wrong guess. A starved root is so slow that each restart arrives within the view for a crash, and it saw no merge for 40 s.
 
 A profile of the starved node is flat, and its loop has about 23 µs for each message. So a little below 2% it cannot deliver this load however little it relays. That ends in [late refusals](bugs/B840-default-hold-waited-in-vain.md).
