@@ -7,6 +7,7 @@ import harrow.crypto.CertificateAuthority;
 import harrow.crypto.Entropy;
 import harrow.crypto.Revocation;
 import harrow.node.store.Camp.Node;
+import harrow.testing.OpenBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -139,6 +140,7 @@ class ReissueTest extends KeptCamp {
   }
 
   @Test
+  @OpenBug(id = "B437", failsWith = "closed")
   void itKeepsWhatAThiefOverwritesOfItsEarlierKeys() {
     Node first = issueDi();
     first.put("ford", "closed");

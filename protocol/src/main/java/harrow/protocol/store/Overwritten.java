@@ -51,9 +51,7 @@ final class Overwritten {
       records.shelf.putNote(NoteKinds.OVERWRITTEN, slot.rest(), out.toBytes());
     }
     SignedRecord record = value.record();
-    if (author.name().equals(records.self().name())
-        && !record.draft().clear()
-        && !record.erased()) {
+    if (records.hasOwnKey(author) && !record.draft().clear() && !record.erased()) {
       Writer out = new Writer(256).id(value.bornUs() + records.shelf.posts().epochUs());
       records.shelf.putNote(NoteKinds.OWN_VALUE, slot.rest(), out.raw(record.encode()).toBytes());
       addedBytes += out.size();
