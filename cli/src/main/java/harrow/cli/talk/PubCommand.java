@@ -40,7 +40,8 @@ import picocli.CommandLine.Parameters;
       "Without MESSAGE, sends each line of standard input.",
       "Names those who are missing from the group, and so did not get it.",
       "Looks for the others for up to 10 s first, and exits 0 only if --min-members hold every message.",
-      "With --keep the missing get it later, so it is enough that this node has saved it for somebody."
+      "With --keep the missing get it later, so it is enough that this node has saved it for somebody.",
+      "It then exits 3 if members were met, and even so it is not known who all belong."
     },
     footerHeading = "%nExamples:%n",
     footer = {
@@ -54,6 +55,9 @@ import picocli.CommandLine.Parameters;
     })
 public final class PubCommand implements Callable<Integer> {
   private static final int RESENDS = 5;
+
+  /** It is not 1, since a script that sent those messages again at once would only repeat them. */
+  private static final int KEPT_FOR_TOO_FEW = 3;
 
   /** What is said of every stable message of a view, until any news but a message is heard. */
   private record Refrain(String view, long news, String words) {}
@@ -142,6 +146,7 @@ public final class PubCommand implements Callable<Integer> {
   private volatile @Nullable Thread listener;
   private Event.@Nullable View current;
   private volatile boolean allConfirmed = true;
+  private volatile boolean keptForTooFew;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -190,7 +195,7 @@ public final class PubCommand implements Callable<Integer> {
                   Words.count(fellShort.get(), "message"),
                   needed == 2 ? "nobody else in " + group : "fewer than " + needed + " members"));
     }
-    return allConfirmed ? 0 : 1;
+    return !allConfirmed ? 1 : keptForTooFew ? KEPT_FOR_TOO_FEW : 0;
   }
 
   private Duration hold() {
@@ -335,6 +340,9 @@ public final class PubCommand implements Callable<Integer> {
         && !quorum.holds(sent)
         && !(isEnoughToKeep && away.size() + sent.missing().size() > 0)) {
       fellShort.incrementAndGet();
+    }
+    if (id != null && !complete && outcome instanceof Outcome.Confirmed heard && !heard.alone()) {
+      keptForTooFew = true;
     }
     if (json) {
       var result = Json.outcome(outcome).put("group", group);

@@ -305,7 +305,7 @@ class ConsumersTest {
       }
       pair.runFor(MS);
     }
-    pair.runFor(20 * SECOND);
+    pair.runFor(9 * SECOND);
 
     assertThat(textsOf(hearer).getLast().substring(0, 2))
         .as("the last that is told")
