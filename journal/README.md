@@ -29,6 +29,9 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [Finds that are not treated as bugs](not-bugs.md)
 - [Silence needs proof](silence-needs-proof.md)
 - [A starved head, among crashes](starved-head.md)
+- [What an emptied disk sends alone](emptied-authors.md)
+- [Keys on time](keys-on-time.md)
+- [Kept messages for devices that their author had not heard of](left-out-devices.md)
 
 ### Keys and trust
 
@@ -177,7 +180,6 @@ The reports of the large runs are in [results/](results).
 - [B117](bugs/B117-strangers-use-up-handshakes.md): a stranger uses up a node's handshakes, or its notices
 - [B118](bugs/B118-another-groups-device.md): a device of another group can stop a group that it was not granted
 - [B135](bugs/B135-one-generation-twice.md): of two credentials of one generation, the earlier keeps the later out
-- [B140](bugs/B140-forgotten-revocation.md): a node that restarts with an empty disk shares a key with a revoked device that it meets first
 - [B169](bugs/B169-late-more-often.md): two marginal splits are late more often than they were
 - [B176](bugs/B176-site-outrun.md): the sequencer runs a megabyte ahead of a thin site
 - [B193](bugs/B193-flush-behind-bulk.md): other groups' bulk makes a key late at a thin site
@@ -192,38 +194,37 @@ The reports of the large runs are in [results/](results).
 - [B431](bugs/B431-no-clock-before-the-split.md): no clock before the split
 - [B432](bugs/B432-reissued-device-is-owed-nothing.md): reissued device is owed nothing
 - [B433](bugs/B433-replacement-from-an-emptied-disk.md): replacement from an emptied disk
-- [B434](bugs/B434-order-from-an-emptied-disk.md): order from an emptied disk
 - [B435](bugs/B435-time-switched-off.md): time switched off
-- [B436](bugs/B436-no-gap-after-seven-days.md): no gap after seven days
 - [B437](bugs/B437-value-under-a-revoked-one.md): value under a revoked one
-- [B438](bugs/B438-kept-send-moves-the-clock.md): kept send moves the clock
-- [B492](bugs/B492-restored-disk-repeats-a-leave.md): a disk that is put back repeats its leave
-- [B493](bugs/B493-doubt-ends-with-its-holders.md): the doubt about an unfinished list ends with those who had it
 - [B521](bugs/B521-rollback-revokes-too-little.md): a restored deputy, or an authority whose whole disk was rolled back, revokes too little
 - [B522](bugs/B522-asking-breaks-two-figures.md): asking before trusting breaks two figures
 - [B545](bugs/B545-starved-root.md): a starved root keeps its group behind
 - [B613](bugs/B613-bridge-without-state.md): without `--state`, a restart of the bridge loses kept messages
-- [B614](bugs/B614-local-topics-wait-for-the-node.md): local topics do not work until the bridge has first reached its node
-- [B616](bugs/B616-session-files-repeat-payloads.md): each session's file has its own copy of every payload
 - [B666](bugs/B666-node-stops-before-its-consumer.md): A busy consumer that outlives its node repeats what it handles meanwhile
-- [B669](bugs/B669-two-failing-disks.md): Two failing disks hold up a third member
-- [B692](bugs/B692-doubt-outlasts-a-resignation.md): lists stayed incomplete for good after a resignation
-- [B694](bugs/B694-newcomer-ends-the-doubt.md): a short list is called complete once a newcomer joins
-- [B695](bugs/B695-leave-noted-by-a-stale-member.md): a leave that only a stale member noted is undone by a restart
 - [B700](bugs/B700-mqtt-client-that-does-not-wait.md): the bridge refuses a client that publishes and closes at once
-- [B701](bugs/B701-thin-uplink-does-not-ask.md): a node with company on a thin uplink does not ask for revocations
-- [B702](bugs/B702-unvetted-attachment.md): a tampered device can attach unvetted just after another was admitted
 - [B703](bugs/B703-late-stop-on-a-slow-disk.md): SIGTERM takes over 5 s on a slow disk
-- [B704](bugs/B704-quick-reconnection-gets-no-gap.md): a quick reconnection without a position gets no gap
 - [B705](bugs/B705-talk-apart-on-a-full-disk.md): devices that talked apart on full disks come back without a gap
-- [B707](bugs/B707-read-lines-count-again.md): read lines of a resumed group count as unread
-- [B730](bugs/B730-older-value-past-a-revoked-one.md): an older value returns past one that a revoked device overwrote
-- [B731](bugs/B731-outsider-gets-go-after-cancel.md): a device outside the view gets a message after its replacement
-- [B732](bugs/B732-emptied-outsider-fetches-nothing.md): a device with an emptied disk and no client fetches nothing
-- [B733](bugs/B733-outsider-stays-full.md): a device outside the view goes on calling its disk full
 - [B734](bugs/B734-signed-again-loses-its-place.md): a message that is signed again loses its place and its receipts
-- [B524](bugs/B524-original-misses-its-copy.md): an authority does not revoke what its copy has issued
-- [B525](bugs/B525-short-absence-skips-the-asking.md): a node that was alone for under 5 s does not ask for revocations
+- [B740](bugs/B740-restored-disk-fires-a-will.md): a restored disk fired a discarded will
+- [B748](bugs/B748-author-past-its-share.md): an author past twice its share overflows newcomers
+- [B783](bugs/B783-one-members-word.md): in a view of two, a list is complete on one member's word (no fix exists)
+- [B784](bugs/B784-false-listing.md): a device that a stolen member has listed is named as missing
+- [B785](bugs/B785-one-name-for-two-nodes.md): `netcheck` does not miss the second node of one name (no fix exists)
+- [B786](bugs/B786-earlier-build-waits-for-a-visitor.md): a node of an earlier build waits for a visitor's receipt
+- [B791](bugs/B791-old-disk-two-turns-behind.md): an old disk cannot order its leave against a join that followed another leave
+- [B813](bugs/B813-liar-confirms-a-leave.md): a lying member can have a leave confirmed
+- [B814](bugs/B814-leaves-crowded-out.md): in a merge, a member can crowd out a leaver's signature
+- [B815](bugs/B815-short-wait-does-not-age.md): a short wait in the network does not age a message
+- [B816](bugs/B816-no-pass-shows-grants.md): a device without a pass shows its groups to a relay
+- [B817](bugs/B817-relay-learns-sites.md): a relay learns sites, and who looks for the same group
+- [B819](bugs/B819-many-revocations-are-slow.md): the last of a deputy's revocations took 17 s to reach the node
+- [B821](bugs/B821-replacement-born-revoked.md): a name that only another copy has revoked is issued void
+- [B840](bugs/B840-default-hold-waited-in-vain.md): under lasting overload, a send waited all its 30 s to be refused
+- [B842](bugs/B842-false-list-released-min-members.md): a false root releases a `min_members` send
+- [B849](bugs/B849-slow-cores-fall-behind.md): large, busy groups fall behind on slow cores
+- [B911](bugs/B911-replaced-message-delivered-last.md): a keyed message was delivered after its replacement
+- [B922](bugs/B922-left-in-the-bridge.md): what is left in the bridge
+- [B302](bugs/B302-fade-onto-a-longer-route.md): a fade that ends on a longer route ends a link's views
 
 ### Ended by receipts, the register or the store
 
@@ -614,3 +615,86 @@ Their pages were written while they were open.
 - [B698](bugs/B698-send-ignored-behind-a-photo.md): a second Send was ignored while a photo was prepared
 - [B699](bugs/B699-tabs-upload-one-photo.md): every tab uploaded the same photo
 - [B706](bugs/B706-second-tab-erases-a-draft.md): typing in a second tab erased the lasting copy of the first tab's draft
+- [B741](bugs/B741-order-given-up-too-soon.md): an author's order was given up too soon
+- [B742](bugs/B742-outsider-has-no-order.md): a follower outside the view stalled, or lost the order
+- [B743](bugs/B743-tombstone-of-another-block.md): a replaced message returned after a reissue
+- [B744](bugs/B744-revocation-jams-a-full-disk.md): a revocation jammed a full store
+- [B745](bugs/B745-failures-told-wrongly.md): a disk's failure was untold, or invented
+- [B746](bugs/B746-receipt-outlives-its-disk.md): a receipt outlived its disk
+- [B747](bugs/B747-consumers-repeats-and-gaps.md): needless repeats and gaps for a consumer
+- [B749](bugs/B749-dated-sends.md): a dated kept send lived too long, or left no tombstone
+- [B750](bugs/B750-refused-claim-fires.md): a refused claim fired its will
+- [B780](bugs/B780-kept-message-leaves-a-device-out.md): a kept message leaves out a device that first joined on the other side
+- [B781](bugs/B781-reissued-device-is-never-missed.md): a device that outlasts its deputy is never missed
+- [B782](bugs/B782-join-that-nobody-saw.md): a join that no member saw never spreads
+- [B787](bugs/B787-two-ways-for-a-client-to-fail.md): `pub` of many lines dies, and a join of a huge name hangs
+- [B788](bugs/B788-netcheck-waits-for-a-redial.md): `netcheck` says "no answer" of a member that has moved and can be reached
+- [B789](bugs/B789-device-that-left-stores-values.md): a device that has left goes back by itself, and stores later values
+- [B790](bugs/B790-ways-round-the-addenda.md): six faults in the fixes of B780 and B782
+- [B810](bugs/B810-second-appoint-ignores-its-arguments.md): after a kill, `ca appoint` ignored its arguments, and `ca issue` left half a device
+- [B811](bugs/B811-high-generation-stops-the-leap.md): one high `--generation` made later restores revoke too little
+- [B812](bugs/B812-no-asking-over-tcp.md): where UDP is blocked, a node did not ask its relay for revocations
+- [B818](bugs/B818-restored-grant-is-deaf.md): a grant from a restored authority made a device deaf
+- [B820](bugs/B820-outsider-is-not-vetted.md): a revoked device without a client fetched kept messages unvetted
+- [B841](bugs/B841-paused-member-used-a-leavers-key.md): a member that had been paused sent under a leaver's key
+- [B843](bugs/B843-marker-numbered-ahead.md): a root could lift a member's hold with a marker that it had numbered beforehand
+- [B844](bugs/B844-restarted-root-taken-for-the-rest.md): a root that kept dying kept its group from having any view
+- [B845](bugs/B845-root-looked-for-leavers.md): a root looked for members that its answers named as leavers
+- [B846](bugs/B846-bulk-passed-another-nodes-flush.md): bulk in one group made another group's key late
+- [B847](bugs/B847-sealed-anew-after-its-hold.md): a send went into the next view after its hold had run out
+- [B848](bugs/B848-simulated-node-stood-still.md): a simulated node stood still for minutes from time 0
+- [B850](bugs/B850-presumed-capacity-of-a-radio.md): three nodes on 9,600 bit/s stood still
+- [B851](bugs/B851-site-behind-a-neighbour.md): a root numbered megabytes for a site that hung from its neighbour
+- [B852](bugs/B852-blamed-for-a-superseded-call.md): an honest member was kept out for roll calls that others had broken off
+- [B870](bugs/B870-wrong-site-outlasts-the-guess.md): camps that had taken themselves for one site stayed collapsed
+- [B871](bugs/B871-metered-links-taken-for-free.md): metered devices on one subnet took each other for free
+- [B872](bugs/B872-metered-tcp-heals-late.md): metered devices without UDP healed up to a minute late
+- [B873](bugs/B873-drill-outlasts-a-heal.md): a slow site that restarted was away for 45 s
+- [B874](bugs/B874-chatter-on-narrow-uplinks.md): probes, beacons and dials crowded out roll calls on narrow uplinks
+- [B875](bugs/B875-handover-takes-a-second-view.md): moving the root off a thin uplink made heals late
+- [B876](bugs/B876-searches-give-up-on-the-living.md): searches gave up on members that they knew to be there
+- [B877](bugs/B877-slow-repair-of-an-answer.md): a lost answer to a thin root took over a second to repair
+- [B880](bugs/B880-overloaded-root-moves-for-nothing.md): a root moved for nothing where all were overloaded
+- [B900](bugs/B900-stopped-bridge-undoes-a-leave.md): a stored session undid a leave that was made while the bridge was down
+- [B901](bugs/B901-chat-in-a-closed-terminal.md): `chat` acknowledged what it could not write to a closed terminal
+- [B902](bugs/B902-long-line-wedges-a-slow-phone.md): one long line cut a slow phone off for good
+- [B903](bugs/B903-takeover-will-is-kept.md): a will that the bridge published was kept
+- [B904](bugs/B904-qos-2-overtakes-at-a-crash.md): QoS 2 overtook QoS 1 at a crash of the node
+- [B905](bugs/B905-paused-client-takes-expired-for-fresh.md): a paused client took an expired value or message for fresh
+- [B906](bugs/B906-plain-overtakes-postponed.md): plain messages overtook the kept ones that a full session had postponed
+- [B907](bugs/B907-lost-connack-hides-a-loss.md): a lost CONNACK hid a loss
+- [B908](bugs/B908-bridge-exits-beside-a-stopping-node.md): the bridge exited if it started while its node was stopping
+- [B909](bugs/B909-clearing-shown-as-the-value.md): a clearing was shown just like its value
+- [B910](bugs/B910-line-behind-a-frozen-node.md): a line behind a frozen node passed as fresh
+- [B912](bugs/B912-page-marks-the-newer-line.md): the page marked the newer line as replaced
+- [B913](bugs/B913-reused-packet-id.md): a publication under a reused packet id was confirmed and dropped
+- [B914](bugs/B914-will-in-memory.md): a will that a full disk had refused was lost, or went over a later connection
+- [B915](bugs/B915-postponed-lost-after-a-full-disk.md): a full session lost kept messages after a passing full disk
+- [B916](bugs/B916-restart-forgets-a-wildcards-group.md): a restarted bridge forgot a group that a wildcard covered
+- [B917](bugs/B917-held-kept-message-passes-as-fresh.md): a kept message that had waited passed as fresh
+- [B918](bugs/B918-stale-kept-follows-its-replacement.md): a keyed message from the disk followed its live replacement
+- [B919](bugs/B919-session-present-after-a-leave.md): a session was called whole while the device was out of its group
+- [B920](bugs/B920-behind-a-full-session.md): what the fixes of B906 and B613 broke
+- [B921](bugs/B921-other-paths-in-the-bridge.md): five more paths round the fixes of the bridge and the page
+- [B140](bugs/B140-forgotten-revocation.md): a node that restarts with an empty disk shares a key with a revoked device that it meets first
+- [B434](bugs/B434-order-from-an-emptied-disk.md): order from an emptied disk
+- [B436](bugs/B436-no-gap-after-seven-days.md): no gap after seven days
+- [B438](bugs/B438-kept-send-moves-the-clock.md): kept send moves the clock
+- [B492](bugs/B492-restored-disk-repeats-a-leave.md): a disk that is put back repeats its leave
+- [B493](bugs/B493-doubt-ends-with-its-holders.md): the doubt about an unfinished list ends with those who had it
+- [B614](bugs/B614-local-topics-wait-for-the-node.md): local topics do not work until the bridge has first reached its node
+- [B616](bugs/B616-session-files-repeat-payloads.md): each session's file has its own copy of every payload
+- [B669](bugs/B669-two-failing-disks.md): Two failing disks hold up a third member
+- [B692](bugs/B692-doubt-outlasts-a-resignation.md): lists stayed incomplete for good after a resignation
+- [B694](bugs/B694-newcomer-ends-the-doubt.md): a short list is called complete once a newcomer joins
+- [B695](bugs/B695-leave-noted-by-a-stale-member.md): a leave that only a stale member noted is undone by a restart
+- [B701](bugs/B701-thin-uplink-does-not-ask.md): a node with company on a thin uplink does not ask for revocations
+- [B702](bugs/B702-unvetted-attachment.md): a tampered device can attach unvetted just after another was admitted
+- [B704](bugs/B704-quick-reconnection-gets-no-gap.md): a quick reconnection without a position gets no gap
+- [B707](bugs/B707-read-lines-count-again.md): read lines of a resumed group count as unread
+- [B730](bugs/B730-older-value-past-a-revoked-one.md): an older value returns past one that a revoked device overwrote
+- [B731](bugs/B731-outsider-gets-go-after-cancel.md): a device outside the view gets a message after its replacement
+- [B732](bugs/B732-emptied-outsider-fetches-nothing.md): a device with an emptied disk and no client fetches nothing
+- [B733](bugs/B733-outsider-stays-full.md): a device outside the view goes on calling its disk full
+- [B524](bugs/B524-original-misses-its-copy.md): an authority does not revoke what its copy has issued
+- [B525](bugs/B525-short-absence-skips-the-asking.md): a node that was alone for under 5 s does not ask for revocations
