@@ -14,4 +14,4 @@ A node that has lost its disk and meets nobody cannot know its last message, and
 Moving is safe only for what has never left the disk, and a tester found three ways in which it had. A live copy was still on its way. The feed's note had not been written since. And the disk was a backup from before.
 So a feed stays where it is if a copy is in flight, if a later one is settled, if the file is a copy, or if a neighbour knows it.
 
-A backup that is written into the same file, and first meets a faster clock that has never seen the feed, can still move a replaced message. Never moving an earlier run's would end that, and bring back the emptied disk that restarts before the heal, which takes fewer faults.
+A backup that was written into the same file still moved a replaced message, if it first met a faster clock. Never moving an earlier run's would have brought back the emptied disk that restarts before the heal. So those move only if a neighbour tells of messages that the disk has lost. If the first neighbour knows of none, the two cases look the same, and the message stays where it is.

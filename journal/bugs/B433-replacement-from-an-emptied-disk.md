@@ -6,8 +6,8 @@
 
 **Fix.** An author notes its expired keyed messages, and signs the tombstone when it fetches an older one. What it has sent alone [moves with its clock](../emptied-authors.md).
 
-That is still open if a live copy is on its way at the heal, and the replacement has expired.
+If a live copy is on its way at the heal, nothing can move. But whatever this run has sent is later than all that it fetches, whatever the times say. So the tombstone is dated just after the fetched message, and any later one that this buries is signed again.
 
-**Test.** `EmptiedAuthorTest`. `OpenStoreBugsTest` has the rest, and is expected to fail.
+**Test.** `EmptiedAuthorTest`.
 
 **Found by.** A tester of the fixes, a model.

@@ -1,15 +1,15 @@
-# B435: time switched off
+# B435: time switched off (open)
 
-**How it showed.** An order for an hour passed as fresh a day later, if its holder had been off or its disk had hung.
+**How it shows.** An order for an hour passes as fresh a day later, if its holder has been off. So does a value. A wait for a hung disk did the same, and now counts.
 
-**Cause.** Only time that had surely passed at the store counted.
+**Cause.** Only time that has surely passed counts.
 
-**Fix.** A job's wait for the disk now counts. Time off cannot delete anything: a day off and a clock set forward by a day look the same, and an early expiry is a loss. But it lowers `expires_ms`, at every later holder too, as far as the time of sending bears it out. The commands then print `expired`.
+**What was tried, and undone.** The wall clock's advance over a reboot lowered `expires_ms`, as far as the time of sending bore it out. But a device without a battery clock sends with a slow clock, and has it set right at its next boot. Its fresh message was then told with no time left, and the bridge dropped it. That is a loss in plain use, and worse than a late expiry. A first version compared two clocks that were in truth one, and failed sooner.
 
-At first I compared the wall clock with the group's. Those are one clock, so a steady error aged fresh messages, and the bridge dropped them. The time off is now a difference of one machine's readings.
+**Why no holder can mend it.** Take two histories. In one, a node sends, is off for a day, and boots. In the other its clock is a day slow; it sends, reboots at once, and has its clock set. Its disk, its uptime and its wall clock end the same, and so does all that it says to others. The first asks for an expiry, and the second forbids one.
 
-It is still open for values, which bear no time of sending to check it by.
+Two kinds of witness could tell some such cases apart, and neither is used. A holder that stayed on knows that the message has expired, but on its unsigned word one stolen member could delete any message everywhere. A member that had seen the author's uptime could date what was signed in that boot, but a paused virtual machine would then expire its messages early.
 
-**Test.** `ExpiryTest`. `OpenStoreBugsTest` has the values, and is expected to fail.
+**Test.** `ExpiryTest.aClockThatIsSetRightAtARebootAgesNothing` and `aWaitForTheDiskCounts`. `OpenStoreBugsTest` has the message and the value, which are expected to fail.
 
-**Found by.** A model that read the documents against the promises.
+**Found by.** A model that read the documents against the promises. The `b2-store` tester, a model, found the loss.

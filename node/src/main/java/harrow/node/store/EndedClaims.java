@@ -28,11 +28,14 @@ final class EndedClaims {
     return Files.exists(fileOf(id));
   }
 
-  void onCommit() {
+  /** Returns whether the transaction has ended any. */
+  boolean onCommit() {
+    boolean any = !uncommitted.isEmpty();
     uncommitted.forEach(id -> {
       var _ = fileOf(id).toFile().delete();
     });
     uncommitted.clear();
+    return any;
   }
 
   void onRollback() {

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import harrow.crypto.DirectorySync;
 import harrow.crypto.Identity;
 import harrow.crypto.Secret;
 import harrow.crypto.StoreKey;
@@ -99,7 +100,9 @@ final class KeyFiles {
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
     try (FileChannel out =
         FileChannel.open(file, Set.of(CREATE, TRUNCATE_EXISTING, WRITE, SYNC), ownerOnly)) {
-      return out.write(ByteBuffer.wrap(wrapped)) == wrapped.length;
+      boolean isWhole = out.write(ByteBuffer.wrap(wrapped)) == wrapped.length;
+      DirectorySync.force(file.resolveSibling(""));
+      return isWhole;
     } catch (IOException _) {
       return false;
     }

@@ -373,7 +373,10 @@ final class SqliteGroup implements GroupStorage {
                   && !born.equals(facts.get("lastModifiedTime"))
               ? born.to(TimeUnit.MICROSECONDS)
               : 0;
-      return new FileOrigin(facts.get("ino") instanceof Long inode ? inode : 0, bornUs);
+      return new FileOrigin(
+          facts.get("ino") instanceof Long inode ? inode : 0,
+          bornUs,
+          database.highWater.restores());
     } catch (IOException _) {
       return FileOrigin.UNKNOWN;
     }

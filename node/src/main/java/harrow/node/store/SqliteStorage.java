@@ -89,7 +89,9 @@ public final class SqliteStorage implements Storage, AutoCloseable {
     checkKey();
     boolean writes = database.isWriting();
     database.commit();
-    ended.onCommit();
+    if (ended.onCommit()) {
+      database.outdateCopies();
+    }
     if (writes) {
       keyFiles.save();
     }

@@ -11,6 +11,8 @@ import harrow.protocol.store.LiveRecord;
 import harrow.protocol.store.RecordKind;
 import harrow.protocol.store.Stamp;
 import harrow.protocol.store.Will;
+import harrow.testing.OpenBug;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -143,6 +145,45 @@ class ClaimsTest {
     first.full = false;
     camp.runFor(30 * SECOND);
     assertThat(mayFireAlone()).isTrue();
+  }
+
+  @Test
+  void soDoesABackupThatIsWrittenInPlaceHoweverOftenItIsStarted() throws IOException {
+    first.kill();
+    byte[] backup = Files.readAllBytes(first.file());
+    first.start();
+    first.tell(replica -> replica.claims().discard(ID));
+    first.kill();
+    Files.write(first.file(), backup);
+    first.start();
+    assertThat(mayFireAlone()).as("once restored").isFalse();
+
+    first.put("k", "v");
+    first.reboot();
+    assertThat(mayFireAlone()).as("at the next start").isFalse();
+
+    first.tell(replica -> replica.claims().claim(ID + 1, "van", OFFLINE));
+    first.tell(replica -> replica.claims().discard(ID));
+    first.reboot();
+    assertThat(mayFireAlone()).as("with only a later will").isTrue();
+  }
+
+  @Test
+  @OpenBug(id = "B740", failsWith = "once rolled back")
+  void soDoesASnapshot() throws IOException {
+    first.kill();
+    byte[] database = Files.readAllBytes(first.file());
+    List<File> files = List.of(first.home.toFile().listFiles());
+    first.start();
+    first.tell(replica -> replica.claims().discard(ID));
+    first.kill();
+    Files.write(first.file(), database);
+    for (File later : first.home.toFile().listFiles(file -> !files.contains(file))) {
+      Files.delete(later.toPath());
+    }
+    first.start();
+
+    assertThat(mayFireAlone()).as("once rolled back").isFalse();
   }
 
   private boolean mayFireAlone() {

@@ -9,6 +9,7 @@ import harrow.protocol.api.Priority;
 import harrow.protocol.kept.Body;
 import harrow.protocol.kept.MessageId;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -110,5 +111,51 @@ class EmptiedAuthorTest extends KeptCamp {
     send(ana, "2");
     camp.settle();
     assertThat(told(bo)).containsExactly("1", "2");
+  }
+
+  @Test
+  void aBackupThatIsWrittenInPlaceRevivesNoReplacedMessage() throws IOException {
+    send(ana, "go", HOUR_S, "order");
+    ana.kill();
+    byte[] backup = Files.readAllBytes(ana.file());
+    ana.start();
+    meet(List.of(ana, bo, cy), List.of());
+    camp.link(ana, cy);
+    camp.settle();
+    send(ana, "cancel", HOUR_S, "order");
+    camp.settle();
+    ana.kill();
+    Files.write(ana.file(), backup);
+    ana.start();
+    bo.wallErrorUs = 120 * SECOND;
+    meet(List.of(ana, bo, cy), List.of());
+    camp.link(ana, bo);
+    camp.settle();
+    camp.link(ana, cy);
+    camp.settle();
+
+    assertThat(List.of(held(ana), held(bo), held(cy))).containsOnly(List.of("cancel"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBriefReplacementStandsIfItsSlowAuthorIsStillSendingAtTheHeal(boolean isFollowed)
+      throws IOException {
+    deliver(ana, send(ana, "go", HOUR_S, "order"), bo);
+    empty(ana, -600 * SECOND);
+    camp.settle();
+    send(ana, "cancel", 3, "order");
+    camp.settle();
+    if (isFollowed) {
+      send(ana, "wait", HOUR_S, "order");
+    }
+    var body = new Body(new Payload(new byte[1], true), HOUR_S, "", null);
+    ana.tell(replica -> replica.kept().writer().send(body, Priority.NORMAL, null));
+    camp.link(ana, bo, cy);
+    camp.settle();
+
+    assertThat(held(bo))
+        .as("after its replacement")
+        .isEqualTo(isFollowed ? List.of("wait") : List.of());
   }
 }

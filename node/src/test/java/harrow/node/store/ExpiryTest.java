@@ -14,18 +14,6 @@ import org.junit.jupiter.api.Test;
 
 /** How old a kept message is said to be, and who is told of its expiry (H9). */
 class ExpiryTest extends KeptCamp {
-  @Test
-  void whatHasExpiredWhileItsHolderWasOffPassesAsFreshNowhere() {
-    deliver(ana, send(ana, "order"), bo);
-    ana.kill();
-    bo.kill();
-    skip(24 * HOUR_S);
-    bo.reboot();
-    meet(List.of(ana, bo, cy), List.of());
-    camp.link(bo, cy);
-    camp.settle();
-    assertThat(List.of(leftUs(bo), leftUs(cy))).containsOnly(0L);
-  }
 
   @Test
   void aFastClockAloneAgesNothing() {
@@ -35,6 +23,21 @@ class ExpiryTest extends KeptCamp {
     bo.wallErrorUs = Camp.YEAR_US;
     camp.link(ana, bo, cy);
     camp.settle();
+    assertThat(List.of(leftUs(ana), leftUs(bo))).allMatch(us -> us > (HOUR_S - 10) * SECOND);
+  }
+
+  @Test
+  void aClockThatIsSetRightAtARebootAgesNothing() {
+    ana.wallErrorUs = -2L * HOUR_S * SECOND;
+    ana.reboot();
+    meet(List.of(ana, bo, cy), List.of());
+    send(ana, "order");
+    ana.wallErrorUs = 0;
+    ana.reboot();
+    meet(List.of(ana, bo, cy), List.of());
+    camp.link(ana, bo, cy);
+    camp.settle();
+
     assertThat(List.of(leftUs(ana), leftUs(bo))).allMatch(us -> us > (HOUR_S - 10) * SECOND);
   }
 

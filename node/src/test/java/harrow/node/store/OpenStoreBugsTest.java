@@ -5,9 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import harrow.node.store.Camp.Node;
-import harrow.protocol.api.Payload;
-import harrow.protocol.api.Priority;
-import harrow.protocol.kept.Body;
 import harrow.protocol.store.Limits;
 import harrow.testing.OpenBug;
 import java.io.IOException;
@@ -17,18 +14,13 @@ import org.junit.jupiter.api.Test;
 class OpenStoreBugsTest extends KeptCamp {
 
   @Test
-  @OpenBug(id = "B433", failsWith = "after its replacement")
-  void aBriefReplacementStandsIfItsSlowAuthorIsStillSendingAtTheHeal() throws IOException {
-    deliver(ana, send(ana, "go", HOUR_S, "order"), bo);
-    empty(ana, -600 * SECOND);
-    camp.settle();
-    send(ana, "cancel", 3, "order");
-    camp.settle();
-    var body = new Body(new Payload(new byte[1], true), HOUR_S, "", null);
-    ana.tell(replica -> replica.kept().writer().send(body, Priority.NORMAL, null));
-    camp.link(ana, bo, cy);
-    camp.settle();
-    assertThat(held(bo)).as("after its replacement").doesNotContain("go");
+  @OpenBug(id = "B435", failsWith = "a day later")
+  void aMessageExpiresWhileItsHolderIsSwitchedOff() {
+    deliver(ana, send(ana, "order"), bo);
+    bo.kill();
+    skip(24 * HOUR_S);
+    bo.reboot();
+    assertThat(held(bo)).as("a day later").isEmpty();
   }
 
   @Test
@@ -39,6 +31,19 @@ class OpenStoreBugsTest extends KeptCamp {
     skip(24 * HOUR_S);
     bo.reboot();
     assertThat(bo.values()).as("a day later").isEmpty();
+  }
+
+  @Test
+  @OpenBug(id = "B437", failsWith = "what the thief overwrote")
+  void aRevocationBringsBackWhatAThiefOverwrote() {
+    ana.put("road", "closed");
+    camp.link(ana, bo);
+    camp.settle();
+    bo.put("road", "open");
+    camp.settle();
+    revoke(bo, ana);
+    camp.settle();
+    assertThat(ana.values()).as("what the thief overwrote").containsEntry("road", "closed");
   }
 
   @Test

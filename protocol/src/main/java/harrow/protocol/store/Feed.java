@@ -105,12 +105,6 @@ final class Feed {
    */
   boolean mayFollowLost;
 
-  /**
-   * Its holders seem to have been switched off for as long as {@link SavedClock#sleptUs} exceeds
-   * this.
-   */
-  long sleptFromUs;
-
   /** The arrival of the last gap for a file that expired before it was whole. */
   long lostFileArrival;
 
@@ -210,7 +204,7 @@ final class Feed {
         .flag(draft)
         .number(isRecounted ? RECOUNTED : 1);
     extent.write(out, epochUs);
-    out.flag(isProvisional).id(sleptFromUs).flag(mayFollowLost).number(lostFileArrival);
+    out.flag(isProvisional).id(0).flag(mayFollowLost).number(lostFileArrival);
     return out.toBytes();
   }
 
@@ -236,7 +230,8 @@ final class Feed {
 
     if (in.remaining() > 0) {
       feed.isProvisional = in.flag();
-      feed.sleptFromUs = in.id();
+      // An earlier build kept its guess of the time switched off here.
+      var _ = in.id();
       feed.mayFollowLost = in.flag();
       feed.beganAlone = feed.isProvisional;
       feed.lostFileArrival = in.number();

@@ -129,10 +129,7 @@ final class FeedIntake {
     Feeds feeds = kept.posts().feeds;
     if (current != null && feeds.find(current) instanceof Feed feed) {
       feed.mayFollowLost |= in.flag();
-      feed.sleptFromUs =
-          Math.min(
-              feed.sleptFromUs,
-              kept.posts().records.savedClock.sleptUs() - in.upTo(Integer.MAX_VALUE) * SECOND);
+
       feeds.touch(feed);
     }
   }

@@ -106,9 +106,9 @@ final class FeedReply {
     reply.part(state);
 
     feed.mayFollowLost |= feed.beganAlone && theirs == null && posts.mayLackOwn();
-    long sleptS = posts.records.sleptUs(feed) / SECOND;
-    if ((feed.mayFollowLost || sleptS > 0) && !lacking.isEmpty()) {
-      reply.part(new Writer(8).u8(Reply.CAVEATS).flag(feed.mayFollowLost).number(sleptS));
+    if (feed.mayFollowLost && !lacking.isEmpty()) {
+      // An earlier build expects a time switched off after the flag.
+      reply.part(new Writer(8).u8(Reply.CAVEATS).flag(true).number(0));
     }
     if (reply.isForOutsider && !posts.order.isSettled(feed.author.name())) {
       reply.part(new Writer(1).u8(Reply.UNSETTLED));

@@ -102,7 +102,7 @@ final class Feeds {
       return false;
     }
     records.savedClock.save();
-    feed.sleptFromUs = records.savedClock.sleptUs();
+
     entitlement.save(recipients);
     notes.revive(feed);
     index(feed);

@@ -39,16 +39,6 @@ record HeldPost(
     return new HeldPost(feed, post, receivedUs, (flags & LATE) != 0, (flags & OVERDUE) != 0, row);
   }
 
-  /**
-   * What clients are told. Time switched off counts here as far as the time of sending bears it
-   * out, though that deletes nothing (H9).
-   */
-  long likelyLeftUs(Records records) {
-    long leftUs = leftUs(records.nowUs());
-    long byWallUs = post.body().keepS() * SECOND - (records.wallUs() - post.sentUs());
-    return Math.clamp(Math.max(byWallUs, leftUs - records.sleptUs(feed)), 0, leftUs);
-  }
-
   long leftUs(long nowUs) {
     return overdue ? 0 : Math.max(0, row.dueUs() - nowUs);
   }

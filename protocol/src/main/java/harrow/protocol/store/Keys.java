@@ -10,6 +10,8 @@ import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.LongBinaryOperator;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -84,20 +86,29 @@ final class Keys {
         .forEach(id -> records.shelf.removeNote(NoteKinds.EXPIRED_KEY, id));
   }
 
-  /** This node has fetched a message of its own, which lasts until then. */
-  void buryIfReplaced(Credential self, Post lost, long untilUs) {
-    long laterUs =
-        records.shelf.note(NoteKinds.EXPIRED_KEY, idOf(self, 0, lost)) instanceof byte[] note
-            ? new Reader(note).id()
-            : 0;
+  /**
+   * This node has fetched a message of its own, which lasts until then. Returns whether it has
+   * signed a tombstone.
+   *
+   * @param isOfThisRun tells the feeds that are later than it, whatever their times say
+   */
+  boolean buryIfReplaced(Credential self, Post lost, long untilUs, LongPredicate isOfThisRun) {
+    LongBinaryOperator rank =
+        (timeUs, feed) -> isOfThisRun.test(feed) ? Math.max(timeUs, lost.timeUs() + 1) : timeUs;
+    long laterUs = 0;
+    if (records.shelf.note(NoteKinds.EXPIRED_KEY, idOf(self, 0, lost)) instanceof byte[] note) {
+      Reader in = new Reader(note);
+      laterUs = rank.applyAsLong(in.id(), in.id());
+    }
     if (records.shelf.posts().withKey(self.name(), lost.body().key())
             instanceof PostStorage.Row held
         && held.dueUs() < untilUs) {
-      laterUs = Math.max(laterUs, held.timeUs());
+      laterUs = Math.max(laterUs, rank.applyAsLong(held.timeUs(), held.feed()));
     }
     if (laterUs > lost.timeUs()) {
       bury(self, lost, laterUs, untilUs);
     }
+    return laterUs > lost.timeUs();
   }
 
   /**

@@ -195,7 +195,7 @@ public final class PostReader {
                 !posts.records.successors.isVoid(feed.author),
                 allLate || held.late(),
                 held.receivedUs(),
-                held.likelyLeftUs(posts.records),
+                held.leftUs(posts.records.nowUs()),
                 cursorAt == null ? null : cursorAt.apply(row.arrival())));
         roomBytes -= entries.getLast().weight();
       }

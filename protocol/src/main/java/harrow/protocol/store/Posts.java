@@ -48,7 +48,7 @@ final class Posts {
   /** This node's own keyed messages that must be stamped again, before this transaction ends. */
   private final Map<String, HeldPost> outdone = new LinkedHashMap<>();
 
-  private boolean hasFetchedOwnTombstone;
+  private boolean hasNewOwnTombstone;
 
   private long dueUs;
   private long sweepUs;
@@ -226,7 +226,12 @@ final class Posts {
   /** Removes the message that it replaces, or returns false if it has been replaced itself. */
   private boolean takesKey(Feed feed, Post post, long untilUs) {
     if (!feed.isOfThisRun && isOwn(feed)) {
-      keys.buryIfReplaced(feed.author, post, untilUs);
+      hasNewOwnTombstone |=
+          keys.buryIfReplaced(
+              feed.author,
+              post,
+              untilUs,
+              key -> feeds.find(key) instanceof Feed its && its.mayBeReissued());
     }
     if (!feed.isOfThisRun && keys.isBuried(feed, post)) {
       return false;
@@ -262,15 +267,14 @@ final class Posts {
 
   void onFetchedTombstone(Credential author) {
     reach.outsiders.onChanged();
-    hasFetchedOwnTombstone |= author.name().equals(context.identity().name());
+    hasNewOwnTombstone |= author.name().equals(context.identity().name());
   }
 
   List<HeldPost> takeOutdone() {
-    if (hasFetchedOwnTombstone && provisional.areBehind()) {
+    if (hasNewOwnTombstone && provisional.areBehind()) {
       return List.of();
     }
-    for (Feed feed :
-        hasFetchedOwnTombstone ? feeds.of(context.identity().name()) : List.<Feed>of()) {
+    for (Feed feed : hasNewOwnTombstone ? feeds.of(context.identity().name()) : List.<Feed>of()) {
       if (feed.mayBeReissued()) {
         rows.inFeed(
             feed.key(),
@@ -285,7 +289,7 @@ final class Posts {
             });
       }
     }
-    hasFetchedOwnTombstone = false;
+    hasNewOwnTombstone = false;
     // A client may have replaced one since.
     List<HeldPost> taken =
         outdone.values().stream()

@@ -86,6 +86,11 @@ final class Provisional {
    * Moves them as far as the clock has leapt, if they still can be. Returns whether it had leapt.
    */
   boolean catchUp() {
+    boolean hasLeapt = areBehind();
+    if (hasLeapt && !isKnownToLackSome()) {
+      // Nothing shows an earlier run's to be too low, and a backup's may have been replaced since.
+      settleIf(feed -> !feed.isOfThisRun);
+    }
     if (areBehind()
         && feeds().stream()
             .anyMatch(
@@ -106,7 +111,14 @@ final class Provisional {
       posts.keys.onMoved(all, leapUs);
     }
     leadUs += behind || all.isEmpty() ? leapUs : 0;
-    return behind;
+    return hasLeapt;
+  }
+
+  /** Whether a neighbour has told of messages of this node that its disk has never had. */
+  private boolean isKnownToLackSome() {
+    return posts.feeds.of(me.get().name()).stream()
+        .anyMatch(feed ->
+            !feed.isFile() && !posts.feeds.isVoid(feed) && feed.extent.lastSeq > feed.had.last());
   }
 
   /** They may leave the disk from now on. */

@@ -1,10 +1,7 @@
 package harrow.protocol.store;
 
-import static harrow.protocol.station.Agenda.SECOND;
-
 import harrow.crypto.Credential;
 import harrow.crypto.Identity;
-import harrow.protocol.kept.Body;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
@@ -64,11 +61,6 @@ final class Records {
   /** See {@link Replicas#afterWaiting}. */
   long waitedUs() {
     return context.waitedUs().getAsLong();
-  }
-
-  /** For how long the holders of that feed seem to have been switched off. */
-  long sleptUs(Feed feed) {
-    return Math.clamp(savedClock.sleptUs() - feed.sleptFromUs, 0, Body.MAX_KEEP_S * SECOND);
   }
 
   long wallUs() {

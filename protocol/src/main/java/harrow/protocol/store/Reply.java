@@ -39,7 +39,7 @@ final class Reply {
   /** A message that is written as its difference from the one before it in a run. */
   static final int NEXT_POST = 7;
 
-  /** It follows {@link #FEED}, with {@link Feed#mayFollowLost} and {@link Records#sleptUs}. */
+  /** It follows {@link #FEED}, with {@link Feed#mayFollowLost}. */
   static final int CAVEATS = 8;
 
   /** Tells a device outside the view that this reply may lack earlier messages of an author. */

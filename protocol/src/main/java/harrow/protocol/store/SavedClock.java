@@ -40,7 +40,6 @@ final class SavedClock {
   private @Nullable Long confirmedLeadUs;
 
   private boolean wasConfirmed;
-  private long sleptUs;
 
   SavedClock(HybridClock clock, Storage storage, GroupStorage shelf) {
     this.clock = clock;
@@ -62,7 +61,7 @@ final class SavedClock {
       aheadOfWallUs = in.id();
       wasConfirmed = in.remaining() > 0 && in.flag();
       long offUs = sameBoot ? 0 : Math.max(0, afterBoot(thenUs) - provedUs);
-      sleptUs = (in.remaining() > 0 ? in.id() : 0) + (offUs > YEAR_US ? 0 : offUs);
+
       clock.resume(provedUs + offUs);
       if (wasConfirmed) {
         onWallClock(clock.nowUs() - aheadOfWallUs);
@@ -116,22 +115,11 @@ final class SavedClock {
       shelf.putNote(
           NoteKinds.CLOCK,
           0,
-          new Writer(24)
-              .id(shelf.boot())
-              .id(nowUs)
-              .id(aheadOfWallUs)
-              .flag(wasConfirmed)
-              .id(sleptUs)
-              .toBytes());
+          new Writer(24).id(shelf.boot()).id(nowUs).id(aheadOfWallUs).flag(wasConfirmed).toBytes());
+
       isOnDisk = true;
       isSaved = true;
     }
-  }
-
-  /** For how long in all this machine seems to have been switched off. */
-  long sleptUs() {
-    load();
-    return sleptUs;
   }
 
   /** Returns when to look again. */
