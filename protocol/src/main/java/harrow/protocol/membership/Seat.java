@@ -114,7 +114,7 @@ final class Seat implements Surroundings {
     losses = new Losses(group, overlay, views, rekey, traffic, reporter, alarms);
     attendance = new Attendance(overlay, views, rekey, coordinator, alarms);
     credentials = new ViewCredentials(station, links, tree, registrar.exchange);
-    register = new RegisterExchange(station, registrar, group, tree);
+    register = new RegisterExchange(station, registrar, group, tree, quarantine::admits);
     past = new PastMembers(station, overlay.scout, register, views, farewells, twins);
     bottlenecks = new BottleneckFinder(station, group, tree);
     cap = new MemberCap(station, group, overlay, views, probation);

@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +51,7 @@ final class Neighbour {
   private final Inbox inbox;
   private final SightingExchange sightings;
   private final SharedViews shared;
+  private final Predicate<Link> isVetted;
 
   /**
    * The devices whose registrations it lacks. The view itself tells it of those who are present.
@@ -67,6 +69,7 @@ final class Neighbour {
   /** What this node must ask for, to end the comparison. */
   private @Nullable List<Long> wanted;
 
+  private boolean awaitsVetting;
   private boolean wasSentOwn;
   private boolean hasBegun;
   private boolean mustOpen;
@@ -86,7 +89,9 @@ final class Neighbour {
       Link link,
       Roster roster,
       SharedViews shared,
-      boolean isBehind) {
+      boolean isBehind,
+      Predicate<Link> isVetted) {
+    this.isVetted = isVetted;
     this.shared = shared;
     this.station = station;
     this.register = register;
@@ -209,6 +214,7 @@ final class Neighbour {
       isCompared = false;
     }
     if (unanswered instanceof RegisterFrame theirs
+        && mayBeTold()
         && !link.isFlooded()
         && (isCheapToAnswer(theirs) || (isCalm && pacer.allows(link, comparisonShare())))) {
       unanswered = null;
@@ -217,6 +223,11 @@ final class Neighbour {
               difference -> onResolved(theirs, difference),
               () -> describe(Comparison.fuller(register, theirs)));
     }
+  }
+
+  private boolean mayBeTold() {
+    awaitsVetting = !isVetted.test(link);
+    return !awaitsVetting;
   }
 
   private boolean isCheapToAnswer(RegisterFrame theirs) {
@@ -275,6 +286,7 @@ final class Neighbour {
   /** Whether a poll could do anything for it, though nothing new had come. */
   boolean hasWork() {
     return mustOpen
+        || awaitsVetting
         || unanswered != null
         || wanted != null
         || !owedOfAbsent.isEmpty()
@@ -302,6 +314,9 @@ final class Neighbour {
   void tell(
       boolean sideIsDone, boolean isCalm, Register.Absent absent, List<Unfinished.Doubt> doubts) {
     sightings.review(absent);
+    if (!mayBeTold()) {
+      return;
+    }
     boolean isMember = roster.indexOf(link.name()) >= 0;
     if (isMember) {
       sightings.share(doubts);

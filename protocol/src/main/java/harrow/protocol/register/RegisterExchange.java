@@ -29,6 +29,7 @@ public final class RegisterExchange {
   private final Station station;
   private final Registrar registrar;
   private final Tree tree;
+  private final Predicate<Link> isVetted;
   private final Register register;
   private final OwnRegistration own;
   private final Disputes disputes;
@@ -74,7 +75,10 @@ public final class RegisterExchange {
   private Status.Absence told = Status.Absence.UNKNOWN;
   private long versionTold = -1;
 
-  public RegisterExchange(Station station, Registrar registrar, String group, Tree tree) {
+  /** A neighbour is told nothing until it has been vetted (R7). */
+  public RegisterExchange(
+      Station station, Registrar registrar, String group, Tree tree, Predicate<Link> isVetted) {
+    this.isVetted = isVetted;
     this.station = station;
     this.registrar = registrar;
     this.tree = tree;
@@ -157,7 +161,8 @@ public final class RegisterExchange {
         link,
         _ -> {
           crossCheck.forget(link);
-          return new Neighbour(station, registrar, register, link, roster, shared, isBehind);
+          return new Neighbour(
+              station, registrar, register, link, roster, shared, isBehind, isVetted);
         });
   }
 

@@ -13,6 +13,7 @@ import harrow.protocol.api.Neighbour;
 import harrow.protocol.api.Status;
 import harrow.protocol.frame.Codec;
 import harrow.protocol.frame.Frame;
+import harrow.protocol.frame.RegisterFrame;
 import harrow.protocol.frame.RollCallFrame;
 import harrow.protocol.frame.StoreFrame;
 import harrow.protocol.frame.TreeFrame;
@@ -206,6 +207,32 @@ class AskBeforeTrustTest {
         Promised.SPLIT_US,
         "nobody knows better, so he is called",
         () -> told.stream().anyMatch(RollCallFrame.class::isInstance));
+  }
+
+  /** Each has met a device that the other has not, so their registers differ. */
+  @ParameterizedTest
+  @CsvSource({"cho, camp", "dan, camp", "eve, hill", "fay, hill", "gus, coast", "hal, port"})
+  void heIsNotToldWhoBelongsMeanwhile(String name, String site) {
+    Machine away = field.add(name, site);
+    form(List.of(away));
+    Machine later = field.add("zed", site);
+    field.cut((one, other) -> (one == ana || one == ben) && (other == away || other == later));
+    later.start(away).join(GROUP);
+    field.awaitView(Promised.HEAL_US, List.of(away, later));
+    field.run(Promised.SPLIT_US);
+    later.kill();
+    revokeBen();
+    List<Frame> told = new ArrayList<>();
+    ben.wiretap()
+        .intercept((_, frame) -> {
+          told.add(Codec.decode(new Reader(frame)));
+          return List.of(frame);
+        });
+
+    meetBenFirst(List.of(away));
+
+    assertThat(told).anyMatch(TreeFrame.class::isInstance);
+    assertThat(told).filteredOn(RegisterFrame.class::isInstance).isEmpty();
   }
 
   /** A leave brings a roll call, which passes the new edge while that is being vetted. */

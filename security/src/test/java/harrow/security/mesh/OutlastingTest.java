@@ -175,6 +175,24 @@ class OutlastingTest {
   }
 
   @Test
+  void aDoubtEndsWhenAMemberThatItCountedComesWithTheRest() {
+    loseUnregistered(20);
+    Host cho = arrive("cho", "further");
+    mesh.runFor(10 * SECOND);
+    hosts.removeLast().leave(GROUP);
+    settle();
+    cutOffAtItsFirstView();
+    hosts.removeFirst().leave(GROUP);
+    mesh.runFor(6 * SECOND);
+    mesh.heal();
+    hosts.add(cho.join(GROUP));
+    settle();
+    mesh.runFor(30 * SECOND);
+
+    assertThat(hosts).allMatch(host -> absenceAt(host).complete());
+  }
+
+  @Test
   void aDoubtEndsAtAMemberThatItsHolderHadNeverReached() {
     List<String> lost = loseUnregistered(20);
     Host cho = arrive("cho", "further");
