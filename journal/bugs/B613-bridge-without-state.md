@@ -9,3 +9,5 @@
 **Fix.** Sessions are always saved. Without `--state` a file holds subscriptions and the ids of kept messages, which are read from the node's disk again. It costs a second reading of each kept message, by the cursor. To acknowledge only after the PUBACK would not do: the next bridge would be told before anybody had subscribed.
 
 **Test.** `AutosaveTest.withoutStateAKeptMessageOutlastsTwoRestartsAndNoPayloadIsWritten`, and `BridgeServiceIT` on real processes.
+
+**Not a fault:** without `--state` plain messages still end with the bridge, as the manual has always said, and the client gets Session Present 0. Saving them unasked would put on a disk what Harrow promises to keep off it.

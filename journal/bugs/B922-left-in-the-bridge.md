@@ -1,10 +1,10 @@
-# B922: what is left in the bridge (open)
+# B922: four faults that the bridge's own fixes had brought
 
-**Found by** a tester of the fixes, a model. No fix has been tried.
+**Found by** a tester of the fixes, a model. Each script now passes, and each test was seen to fail first.
 
-- **An emptied disk is taken for a leave,** since [B900](B900-stopped-bridge-undoes-a-leave.md). The bridge does not join, so an absent session misses plain messages, and is told so. The fix stays, since undoing a leave was worse. The node would have to say "left" apart from "does not know".
-- **A copy of QoS 1 can follow a later publication of QoS 2.** The client is dropped at a crash of the node and sends both again, and only the second is known as a copy.
-- **A bridge with `--local` and no `--socket` that starts before its node** guesses the socket, and may so open another folder of sessions.
-- **A full session hears no plain message while the disk hangs,** since those wait behind kept ones ([B906](B906-plain-overtakes-postponed.md)). That is the price of their order.
-
-**Tests,** expected to fail, for the first two: `AutosaveTest.aGroupIsJoinedOnceItsNodeHasLearnedAgainThatItBelongs`, `RestartsTest.norDoesThatComeAgainAfterIt`.
+| how it showed | cause | fix | test |
+| --- | --- | --- | --- |
+| After its node's disk was emptied, the bridge joined no group for absent sessions. | Since [B900](B900-stopped-bridge-undoes-a-leave.md) it took "does not belong" for "has left". | The node says when it knows of a leave, and only that keeps the bridge out. A leave that was lost with the disk is so undone, as by any other program. | `AutosaveTest.aGroupIsJoinedThoughItsNodeHasForgottenThatItBelongs` |
+| After a crash of the node a subscriber got "go", "cancel", "go". | The publisher sent both again, and only the one of QoS 2 was known as a copy. | A session knows every publication that has had no answer. One that has had its PUBACK is forgotten, since its id may be used for an equal one. | `RestartsTest.norDoesThatComeAgainAfterIt` |
+| With `--local` and no `--socket`, a bridge that started before its node found no sessions. | It guessed the socket, and named its folder and judged local users by the guess. | It takes the folder that exists for any usual socket, and judges users by the socket that it reaches. | `UsualStateTest` |
+| A full session heard no plain message while the disk hung. | Those wait behind kept ones ([B906](B906-plain-overtakes-postponed.md)), without a bound. | Once the node has said that its disk has failed, and the log gives nothing, the kept ones count as lacking. The client is told so, and gets them late. | `FullSessionTest.itDoesNotWaitForADiskThatHangs` |

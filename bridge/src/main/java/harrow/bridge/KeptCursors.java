@@ -1,12 +1,11 @@
 package harrow.bridge;
 
 import harrow.client.KeptEvent;
+import harrow.client.KeptIds;
 import harrow.client.KeptMessage;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.SequencedSet;
 import java.util.Set;
 
 /**
@@ -17,14 +16,11 @@ import java.util.Set;
  * cursors with them. Most messages then come both ways, and only the first copy is passed on.
  */
 final class KeptCursors {
-  /** More than fill a session. Overflow forgets the oldest, which may then be passed on twice. */
-  private static final int MOST_IDS = 64 << 10;
-
   private final Groups groups;
   private final Lanes lanes;
   private final Sessions sessions;
   private final Set<String> followed = new HashSet<>();
-  private final SequencedSet<String> passedOn = new LinkedHashSet<>();
+  private final KeptIds passedOn = new KeptIds();
 
   /** A group has none while the follower skips what the node held before the bridge came. */
   private final Map<String, String> cursors = new HashMap<>();
@@ -105,10 +101,6 @@ final class KeptCursors {
   }
 
   boolean isFirst(String id) {
-    boolean first = passedOn.add(id);
-    if (passedOn.size() > MOST_IDS) {
-      passedOn.removeFirst();
-    }
-    return first;
+    return passedOn.add(id);
   }
 }

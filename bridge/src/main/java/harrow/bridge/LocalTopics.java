@@ -20,6 +20,7 @@ public final class LocalTopics {
   private final List<String> filters = new ArrayList<>(List.of(MOSQUITTO_NOTICES));
   private final NavigableMap<String, Dated> retained = new TreeMap<>();
   private long bytes;
+  private long sweepAtMs = Long.MIN_VALUE;
 
   /**
    * Keeps local what these topic filters match.
@@ -56,6 +57,9 @@ public final class LocalTopics {
     if (!publication.retain()) {
       return Verdict.SUCCESS;
     }
+    if (bytes + bytesOf(publication) > MOST_RETAINED_BYTES && nowMs >= sweepAtMs) {
+      sweep(nowMs);
+    }
     Dated old = retained.get(publication.topic());
     long growth = bytesOf(publication) - (old == null ? 0 : bytesOf(old.publication()));
     if (growth > 0
@@ -68,6 +72,13 @@ public final class LocalTopics {
         publication.topic(),
         (_, _) -> publication.isEmpty() ? null : new Dated(publication, nowMs));
     return Verdict.SUCCESS;
+  }
+
+  /** Expiries count whole seconds, so it need not be done more often. */
+  private void sweep(long nowMs) {
+    sweepAtMs = nowMs + 1000;
+    retained.values().removeIf(dated -> dated.at(nowMs).isEmpty());
+    bytes = retained.values().stream().mapToLong(dated -> bytesOf(dated.publication())).sum();
   }
 
   Stream<Publication> retained(String filter, long nowMs) {

@@ -51,41 +51,42 @@ final class Publisher {
               message.fixedHeader().isRetain(),
               Envelope.passedOn(header.properties()),
               subscriber.shunsOwn(topic) || connection.greeting().isBridge() ? session.origin : ""),
-          header.packetId());
+          header.packetId(),
+          message.fixedHeader().isDup());
     }
   }
 
-  private void accept(Publication publication, int packetId) {
-    Consumer<Verdict> answer = verdict -> answer(publication.qos(), packetId, verdict);
+  private void accept(Publication publication, int packetId, boolean again) {
     if (publication.qos() == 0) {
-      var _ = broker.publish(session.clientId, publication, answer);
-    } else if (publication.qos() == 1) {
-      var _ = route(publication, answer);
-    } else {
-      acceptOnce(publication, packetId, answer);
+      var _ = broker.publish(session.clientId, publication, _ -> {});
+      return;
     }
-  }
-
-  /** A client that has forgotten its session may use an open packet id for something else. */
-  private void acceptOnce(Publication publication, int packetId, Consumer<Verdict> answer) {
-    CRC32 body = new CRC32();
-    body.update(publication.body());
-    int content = Objects.hash(publication.topic(), body.getValue());
-    if (session.unreleased.get(packetId) instanceof Session.Unreleased first
-        && first.content() == content) {
+    int content = contentOf(publication);
+    Consumer<Verdict> answer = verdict -> answer(publication.qos(), packetId, verdict);
+    if (session.open.get(packetId) instanceof Session.Open first
+        && first.content() == content
+        && (again || publication.qos() == 2)) {
       // A second copy gets the answer of the first (MQTT-4.3.3-10).
       broker.outbox(session.clientId).add(publication, first.verdict(), answer);
       return;
     }
-    var open = new Session.Unreleased(content, route(publication, answer));
-    session.unreleased.put(packetId, open);
+    var open = new Session.Open(content, new CompletableFuture<>());
+    session.open.put(packetId, open);
     var _ =
-        open.verdict()
+        route(publication, answer)
             .thenAccept(given -> {
               if (!given.succeeded()) {
-                session.unreleased.remove(packetId, open);
+                session.open.remove(packetId, open);
               }
+              open.verdict().complete(given);
             });
+  }
+
+  /** A client that has forgotten its session may use an open packet id for something else. */
+  private static int contentOf(Publication publication) {
+    CRC32 body = new CRC32();
+    body.update(publication.body());
+    return Objects.hash(publication.topic(), publication.qos(), body.getValue());
   }
 
   private CompletableFuture<Verdict> route(Publication publication, Consumer<Verdict> answer) {
@@ -103,8 +104,11 @@ final class Publisher {
   }
 
   private void answer(int qos, int packetId, Verdict verdict) {
-    if (qos == 0 || !connection.isServed()) {
+    if (!connection.isServed()) {
       return;
+    }
+    if (qos == 1) {
+      session.open.remove(packetId);
     }
     if (connection.greeting().isV5() || verdict.succeeded()) {
       MqttMessageType type = qos == 1 ? MqttMessageType.PUBACK : MqttMessageType.PUBREC;
@@ -119,7 +123,7 @@ final class Publisher {
   /** A PUBREL. */
   void release(int packetId) {
     var code =
-        session.unreleased.remove(packetId) == null
+        session.open.remove(packetId) == null
             ? MqttReasonCodes.PubComp.PACKET_IDENTIFIER_NOT_FOUND
             : MqttReasonCodes.PubComp.SUCCESS;
     connection.write(Packets.reply(MqttMessageType.PUBCOMP, packetId, code.byteValue()));

@@ -24,6 +24,9 @@ final class Refill {
   private final LongSupplier clock;
   private final Set<String> reading = new HashSet<>();
 
+  /** By group, since when a log that is wanted has given nothing. */
+  private final Map<String, Long> silentSinceMs = new HashMap<>();
+
   Refill(Groups groups, Sessions sessions, LongSupplier clock) {
     this.clock = clock;
     this.groups = groups;
@@ -51,23 +54,40 @@ final class Refill {
         .filter(reading::add)
         .toList()
         .forEach(this::read);
+    Map.copyOf(silentSinceMs)
+        .forEach((group, sinceMs) -> {
+          if (nowMs - sinceMs >= SEEK_MS
+              && doubtedUntilMs.getOrDefault(group, 0L) == Long.MAX_VALUE) {
+            endWait(group, takersOf(group));
+          }
+        });
   }
 
-  private void read(String group) {
+  private void endWait(String group, Map<Session, Set<String>> takers) {
+    takers.forEach((session, sought) -> session.onRefilled(group, sought, clock.getAsLong()));
+  }
+
+  private Map<Session, Set<String>> takersOf(String group) {
     Map<Session, Set<String>> takers = new HashMap<>();
     for (Session session : sessions.all()) {
       if (!session.inbox.isBehind() && session.postponed.groups().contains(group)) {
         takers.put(session, new HashSet<>(session.postponed.of(group)));
       }
     }
+    return takers;
+  }
+
+  private void read(String group) {
+    Map<Session, Set<String>> takers = takersOf(group);
+    silentSinceMs.putIfAbsent(group, clock.getAsLong());
     var _ =
         groups
             .log(group, message -> offer(message, takers))
             .thenAccept(failure -> {
               reading.remove(group);
               if (failure.isEmpty()) {
-                takers.forEach(
-                    (session, sought) -> session.onRefilled(group, sought, clock.getAsLong()));
+                silentSinceMs.remove(group);
+                endWait(group, takers);
               }
             });
   }
@@ -76,6 +96,7 @@ final class Refill {
    * A session that is full again takes no more of this reading, or it would get them out of order.
    */
   private void offer(KeptMessage message, Map<Session, Set<String>> takers) {
+    silentSinceMs.put(message.group(), clock.getAsLong());
     String id = message.id();
     if (takers.keySet().stream().anyMatch(each -> each.postponed.of(message.group()).contains(id))
         && Envelope.unwrap(message).orElse(null) instanceof Publication fresh) {

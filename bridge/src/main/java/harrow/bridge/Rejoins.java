@@ -8,6 +8,8 @@ import java.util.function.Consumer;
 
 /** The groups that the bridge is in, or will be in again when it can. */
 final class Rejoins {
+  private static final String HAS_LEFT = "this device has left";
+
   private final Groups groups;
   private final Lanes lanes;
   private final KeptCursors cursors;
@@ -57,11 +59,15 @@ final class Rejoins {
         groups
             .checkBelongs(group)
             .thenAccept(refusal -> {
-              if (refusal.isEmpty()) {
+              String reason = refusal.orElse("");
+              if (reason.startsWith(HAS_LEFT)) {
+                if (inherited.contains(group)) {
+                  log.accept("not back in " + group + ": " + reason);
+                  onLeft(group, reason);
+                }
+              } else if (!Groups.PASSING.contains(reason)) {
                 cursors.follow(group);
                 join(group);
-              } else if (inherited.contains(group)) {
-                onLeft(group, refusal.get());
               }
             });
   }
@@ -74,6 +80,9 @@ final class Rejoins {
             .thenAccept(joined -> {
               if (!joined.succeeded()) {
                 log.accept("not back in " + group + ": " + joined.reason());
+                if (inherited.contains(group)) {
+                  onLeft(group, joined.reason());
+                }
               }
             });
   }

@@ -12,8 +12,8 @@ import java.util.stream.Collectors;
 
 /** What MQTT keeps of a client, and may keep between its connections (5.0 section 4.1). */
 final class Session {
-  /** A publication of QoS 2, known by a hash of its topic and its body. */
-  record Unreleased(int content, CompletableFuture<Verdict> verdict) {}
+  /** A publication, known by a hash of its content. */
+  record Open(int content, CompletableFuture<Verdict> verdict) {}
 
   final String clientId;
   final Subscriptions subscriptions = new Subscriptions();
@@ -24,8 +24,8 @@ final class Session {
    */
   final String origin;
 
-  /** Its QoS 2 publications that it has not released, by their packet ids. */
-  final Map<Integer, Unreleased> unreleased = new HashMap<>();
+  /** By packet id, its publications that have had no PUBACK, or at QoS 2 no PUBREL. */
+  final Map<Integer, Open> open = new HashMap<>();
 
   final Postponed postponed = new Postponed();
 
@@ -66,7 +66,7 @@ final class Session {
     boolean present = whole && !unaware;
     unaware = !present && subscriptions.bytes() > 0;
     if (!present) {
-      unreleased.clear();
+      open.clear();
       inbox.forgetPacketIds();
     }
     whole = !deaf;

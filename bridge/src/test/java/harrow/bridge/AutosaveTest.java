@@ -10,7 +10,6 @@ import harrow.client.KeptEvent;
 import harrow.client.KeptMessage;
 import harrow.client.Payload;
 import harrow.client.StoreEvent;
-import harrow.testing.OpenBug;
 import io.netty.handler.codec.mqtt.MqttProperties;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -34,7 +33,7 @@ class AutosaveTest {
   @TempDir private Path state;
   @AutoClose private SessionFiles files;
   private boolean chosen = true;
-  private List<String> resigned = List.of();
+  private Map<String, String> outside = Map.of();
   private Rig rig;
   private Autosave autosave;
 
@@ -313,7 +312,7 @@ class AutosaveTest {
     rig.broker.cursors().on(new KeptEvent.UpToDate("g", "0"));
     stop();
 
-    resigned = List.of("g");
+    outside = Map.of("g", "this device has left g");
     start();
 
     assertThat(rig.joined).isEmpty();
@@ -326,14 +325,11 @@ class AutosaveTest {
   }
 
   @Test
-  @OpenBug(id = "B922", failsWith = "after an emptied disk")
-  void aGroupIsJoinedOnceItsNodeHasLearnedAgainThatItBelongs() throws IOException {
+  void aGroupIsJoinedThoughItsNodeHasForgottenThatItBelongs() throws IOException {
     rig.say(STORED + "8206 0001 000167 01" + "e000");
     stop();
-    resigned = List.of("g");
+    outside = Map.of("g", "this device does not belong to g");
     start();
-    rig.resigned.clear();
-    rig.pass(60_000);
 
     assertThat(rig.joined).as("after an emptied disk").contains("g");
   }
@@ -472,7 +468,7 @@ class AutosaveTest {
     files = new SessionFiles(new StatePlace(state, chosen));
     rig = new Rig();
     rig.nowMs = uptimeMs;
-    rig.resigned.addAll(resigned);
+    rig.outside.putAll(outside);
     autosave = new Autosave(rig.broker, files, Runnable::run, () -> wallMs);
     autosave.restore();
   }

@@ -11,6 +11,7 @@ import io.netty.handler.codec.mqtt.MqttProperties;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** What waits behind the kept messages for which a session has had no room. */
@@ -78,6 +79,25 @@ class FullSessionTest extends Rig {
     session.offerLocal(alarm);
 
     assertThat(session.inbox.owed().getLast().dated().publication()).isEqualTo(alarm);
+  }
+
+  @Test
+  void itDoesNotWaitForADiskThatHangs() {
+    say(STORED + "8206 0001 000167 01 e000");
+    fill();
+    disk.add(kept("b.340", new Payload.Text("order"), true, Duration.ofHours(1)));
+    broker.on(new KeptEvent.Arrived(disk.getLast(), ""));
+    deliver("alarm");
+    diskAnswers = new CompletableFuture<>();
+    broker.onFollowed(new KeptEvent.Failed("g", "the disk is not answering"));
+    readAll(340, _ -> {});
+    pass(6000);
+    assertThat(heard()).contains(hex("alarm")).doesNotContain(hex("order"));
+
+    diskAnswers.complete(true);
+    broker.onFollowed(new KeptEvent.UpToDate("g", "1"));
+    pass(6000);
+    assertThat(connect(STORED).replace("2020", "")).contains(hex("order"));
   }
 
   private void put(String stamp, Payload payload) {

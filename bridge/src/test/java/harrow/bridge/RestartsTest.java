@@ -3,7 +3,6 @@ package harrow.bridge;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.client.Event;
-import harrow.testing.OpenBug;
 import org.junit.jupiter.api.Test;
 
 /** What a client is owed when it, or the node, has been restarted. */
@@ -18,7 +17,6 @@ class RestartsTest extends Rig {
   }
 
   @Test
-  @OpenBug(id = "B922", failsWith = "the last that is sent")
   void norDoesThatComeAgainAfterIt() {
     say(STORED + "3206 000167 0001 31" + "3406 000167 0002 32");
     loseTheNode();
@@ -26,6 +24,23 @@ class RestartsTest extends Rig {
     regainTheNode();
     connect(STORED + "3a06 000167 0001 31" + "3c06 000167 0002 32");
     assertThat(sent.getLast().body()).as("the last that is sent").isEqualTo("2");
+  }
+
+  @Test
+  void anEqualPublicationUnderAnAnsweredPacketIdIsNoSecondCopy() {
+    say(STORED + "3206 000167 0001 31");
+    confirmAll();
+    channel.close();
+    connect(STORED + "3a06 000167 0001 31");
+    assertThat(sent).map(Sent::body).containsExactly("1", "1");
+  }
+
+  @Test
+  void norIsOneThatIsNotMarkedAsACopy() {
+    say(STORED + "3206 000167 0001 31");
+    channel.close();
+    connect(STORED + "3206 000167 0001 31");
+    assertThat(sent).map(Sent::body).containsExactly("1", "1");
   }
 
   @Test

@@ -63,7 +63,10 @@ class Rig implements Groups {
   final List<Sent> sent = new ArrayList<>();
   final List<String> log = new ArrayList<>();
   final List<String> joined = new ArrayList<>();
-  final List<String> resigned = new ArrayList<>();
+
+  /** By group, why the device does not belong. */
+  final Map<String, String> outside = new HashMap<>();
+
   final List<Payload> keptBodies = new ArrayList<>();
   final Map<String, CompletableFuture<Optional<String>>> joins = new HashMap<>();
 
@@ -81,6 +84,7 @@ class Rig implements Groups {
   final Broker broker;
   CompletableFuture<Optional<String>> claimed = CompletableFuture.completedFuture(Optional.empty());
   CompletableFuture<Boolean> pong = CompletableFuture.completedFuture(true);
+  CompletableFuture<Boolean> diskAnswers = CompletableFuture.completedFuture(true);
   long nowMs;
   EmbeddedChannel channel;
 
@@ -253,8 +257,10 @@ class Rig implements Groups {
 
   @Override
   public CompletableFuture<Optional<String>> log(String group, Consumer<KeptMessage> each) {
-    disk.forEach(each);
-    return CompletableFuture.completedFuture(Optional.empty());
+    return diskAnswers.thenApply(_ -> {
+      disk.forEach(each);
+      return Optional.empty();
+    });
   }
 
   static KeptMessage kept(String id, Payload payload, boolean proved, Duration left) {
@@ -274,8 +280,7 @@ class Rig implements Groups {
 
   @Override
   public CompletableFuture<Optional<String>> checkBelongs(String group) {
-    return CompletableFuture.completedFuture(
-        resigned.contains(group) ? Optional.of("it does not belong") : Optional.empty());
+    return CompletableFuture.completedFuture(Optional.ofNullable(outside.get(group)));
   }
 
   @Override

@@ -64,12 +64,13 @@ public final class Client implements AutoCloseable {
   private volatile Runnable afterBatch = () -> {};
   private final Absences absences = new Absences();
   private final Store store = new Store(this::session, this::call);
-  private final Keeping keeping = new Keeping(this::session, this::keep, this::call);
+  private final Keeping keeping;
 
   private Client(Path socket, Consumer<Event> listener, LongSupplier clock) throws IOException {
     this.clock = clock;
     this.socket = socket;
     this.listener = listener;
+    keeping = new Keeping(socket, this::session, this::keep, this::call);
     this.session =
         new Session(
             Connection.open(socket, clock),
@@ -363,6 +364,9 @@ public final class Client implements AutoCloseable {
 
   private void tell(Event event) {
     positions.note(event);
+    if (event instanceof Event.Left left) {
+      keeping.onLeft(left.group());
+    }
     call(() -> listener.accept(event));
   }
 

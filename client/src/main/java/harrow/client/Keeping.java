@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +39,7 @@ public final class Keeping {
 
   private final Supplier<Session> session;
   private final Sender sender;
+  private final Backlog backlog;
   private final Consumer<Runnable> callbacks;
   private final Replacements replacements = new Replacements();
   private final Handling handling = new Handling();
@@ -47,7 +49,8 @@ public final class Keeping {
   private final Set<Standing> standing = ConcurrentHashMap.newKeySet();
   private final Set<Follower> followers = ConcurrentHashMap.newKeySet();
 
-  Keeping(Supplier<Session> session, Sender sender, Consumer<Runnable> callbacks) {
+  Keeping(Path socket, Supplier<Session> session, Sender sender, Consumer<Runnable> callbacks) {
+    backlog = new Backlog(socket, this::afterAnAnswer, this::tell);
     this.session = session;
     this.sender = sender;
     this.callbacks = callbacks;
@@ -302,7 +305,9 @@ public final class Keeping {
     KeptMessage message = KeptWire.message(json);
     List<Follower> following = followersOf(delivery.group());
     KeptConsumer consumer = consumers.get(delivery.group());
-    if (consumer != null && !replacements.isOutdated(json)) {
+    if (consumer != null && replacements.isOutdated(json)) {
+      consumer.skip(message);
+    } else if (consumer != null) {
       consumer.tell(new KeptEvent.Live(delivery, message));
     }
     following.forEach(follower -> follower.onLive(message, KeptWire.order(json)));
@@ -311,10 +316,35 @@ public final class Keeping {
 
   /** Takes an event that answers no request. */
   void take(JsonNode json) {
-    if (consumers.get(Wire.text(json, "group")) instanceof KeptConsumer consumer
-        && !replacements.isOutdated(json)) {
-      consumer.take(json);
+    backlog.take(json);
+  }
+
+  private void afterAnAnswer(String group, Runnable task) {
+    session
+        .get()
+        .inquire(
+            nextRef(),
+            KeptWire.request("belongs", group),
+            answer -> {
+              if (answer != null) {
+                task.run();
+              }
+              return false;
+            });
+  }
+
+  private void tell(JsonNode json) {
+    if (consumers.get(Wire.text(json, "group")) instanceof KeptConsumer consumer) {
+      if (replacements.isOutdated(json)) {
+        consumer.skip(KeptWire.message(json));
+      } else {
+        consumer.take(json);
+      }
     }
+  }
+
+  void onLeft(String group) {
+    backlog.onLeft(group);
   }
 
   void onView(Event.View view) {
@@ -328,6 +358,8 @@ public final class Keeping {
 
   /** The client has a new connection. */
   void resume() {
+    backlog.onReconnected();
+    consumers.values().forEach(KeptConsumer::onReconnected);
     followers.forEach(Follower::onReconnected);
     standing.forEach(Standing::open);
   }

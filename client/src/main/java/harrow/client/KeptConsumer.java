@@ -4,8 +4,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.File;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -15,13 +17,21 @@ final class KeptConsumer {
   /** The node takes 256 bytes. */
   private static final int MAX_DEFAULT_CHARS = 80;
 
+  /** Several socketfuls. Overflow forgets the oldest, which a later run may be told again. */
+  private static final int MAX_IN_DOUBT = 4096;
+
   private final String name;
   private final String group;
   private final BiConsumer<KeptEvent, Runnable> listener;
   private final Consumer<ObjectNode> node;
   private final KeptIds told = new KeptIds();
   private final KeptIds acknowledged = new KeptIds();
+
+  /** The latest acknowledgements. A node never says which of them it has saved. */
+  private final Queue<String> inDoubt = new ArrayDeque<>();
+
   private volatile @Nullable String cursor;
+  private boolean hasReconnected;
 
   KeptConsumer(
       String group,
@@ -61,10 +71,28 @@ final class KeptConsumer {
 
   /** Takes an event from the node's disk. */
   void take(JsonNode json) {
+    acknowledgeAgain();
     if (json.has("cursor")) {
       cursor = Wire.text(json, "cursor");
     }
     KeptWire.event(json).ifPresent(this::tell);
+  }
+
+  synchronized void onReconnected() {
+    hasReconnected = true;
+  }
+
+  /** A node that has yet to open its store would ignore them. */
+  private synchronized void acknowledgeAgain() {
+    if (hasReconnected) {
+      hasReconnected = false;
+      inDoubt.forEach(id -> send("id", id));
+    }
+  }
+
+  /** It counts as had, though the listener is not told. */
+  void skip(KeptMessage message) {
+    send("id", message.id());
   }
 
   void tell(KeptEvent event) {
@@ -106,6 +134,10 @@ final class KeptConsumer {
   private synchronized void acknowledge(KeptMessage message, boolean sure) {
     if (sure) {
       acknowledged.add(message.id());
+      inDoubt.add(message.id());
+      if (inDoubt.size() > MAX_IN_DOUBT) {
+        inDoubt.remove();
+      }
     }
     send("id", message.id());
   }

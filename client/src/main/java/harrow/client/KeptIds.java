@@ -13,7 +13,7 @@ import java.util.regex.Pattern;
  * A set of kept messages' ids. An id is a feed's name and a number, so a run of them takes one
  * range. Overflow forgets the oldest, which may then be told twice. Not thread-safe.
  */
-final class KeptIds {
+public final class KeptIds {
   private static final int MAX_RANGES = 64 << 10;
   private static final Pattern ID = Pattern.compile("(.+)\\.([0-9]{1,10})");
   private static final Pattern RANGE = Pattern.compile("\\+([^+]+)\\.([0-9]{1,10})-([0-9]{1,10})");
@@ -57,19 +57,23 @@ final class KeptIds {
     return text.toString();
   }
 
-  boolean contains(String text) {
+  /** Returns whether it has this id. */
+  public boolean contains(String text) {
     Id id = Id.of(text);
     return firstOfRange(id.feed, id.number) >= 0;
   }
 
-  void add(String text) {
+  /** Adds an id, and returns whether it was new. */
+  public boolean add(String text) {
     Id id = Id.of(text);
-    if (firstOfRange(id.feed, id.number) < 0) {
+    boolean isNew = firstOfRange(id.feed, id.number) < 0;
+    if (isNew) {
       long below = firstOfRange(id.feed, id.number - 1);
       long last =
           firstOfRange(id.feed, id.number + 1) < 0 ? id.number : take(id.feed, id.number + 1);
       put(id.feed, below < 0 ? id.number : below, last);
     }
+    return isNew;
   }
 
   void remove(String text) {

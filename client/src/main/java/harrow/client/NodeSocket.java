@@ -26,13 +26,9 @@ public final class NodeSocket {
    * @throws IOException if there is none, saying where it looked
    */
   public static Path find() throws IOException {
-    String chosen = System.getenv("HARROW_SOCKET");
-    if (chosen != null && !chosen.isEmpty()) {
-      return Path.of(chosen);
-    }
-    List<Path> places = usualPlaces();
+    List<Path> places = places();
     for (Path place : places) {
-      if (inUse(place)) {
+      if (places.size() == 1 || inUse(place)) {
         return place;
       }
     }
@@ -43,7 +39,12 @@ public final class NodeSocket {
                 .collect(Collectors.joining(", ", " (looked at ", ")")));
   }
 
-  private static List<Path> usualPlaces() {
+  /** Returns every socket that {@link #find} may return. */
+  public static List<Path> places() {
+    String chosen = System.getenv("HARROW_SOCKET");
+    if (chosen != null && !chosen.isEmpty()) {
+      return List.of(Path.of(chosen));
+    }
     List<Path> places = new ArrayList<>(List.of(Path.of("/run/harrow/harrow.sock")));
     String runtime = System.getenv("XDG_RUNTIME_DIR");
     if (runtime != null && !runtime.isEmpty()) {

@@ -5,14 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import java.io.BufferedReader;
 import java.io.IOException;
 import java.net.StandardProtocolFamily;
 import java.net.UnixDomainSocketAddress;
-import java.nio.channels.Channels;
 import java.nio.channels.ServerSocketChannel;
-import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
@@ -24,7 +20,6 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -32,23 +27,13 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The test plays the node's side of a real socket, to reach cases that a node seldom produces. */
 @Timeout(60)
-class ClientTest {
+class ClientTest extends PlayedNode {
   private final BlockingQueue<Event> events = new LinkedBlockingQueue<>();
-  private ServerSocketChannel server;
-  private SocketChannel node;
-  private BufferedReader requests;
-  private Client client;
   private volatile Consumer<Event> listener = _ -> {};
 
   @BeforeEach
   void joinAGroupOfTwo(@TempDir Path dir) throws Exception {
-    Path socket = dir.resolve("s");
-    server = ServerSocketChannel.open(StandardProtocolFamily.UNIX);
-    server.bind(UnixDomainSocketAddress.of(socket));
-    var connecting = new FutureTask<>(() -> Client.connect(socket, this::hear));
-    Thread.startVirtualThread(connecting);
-    accept();
-    client = connecting.get();
+    connect(dir, this::hear);
     var joined = client.join("g");
     request();
     say("{'event':'from the future'}");
@@ -57,30 +42,9 @@ class ClientTest {
     events.clear();
   }
 
-  @AfterEach
-  void close() throws IOException {
-    client.close();
-    node.close();
-    server.close();
-  }
-
   private void hear(Event event) {
     events.add(event);
     listener.accept(event);
-  }
-
-  private void accept() throws IOException {
-    node = server.accept();
-    requests = new BufferedReader(Channels.newReader(node, UTF_8));
-    say("{'event':'hello','node':'a','protocol':1,'clock_ms':4000,'started_ms':1000}");
-  }
-
-  private void say(String json) throws IOException {
-    node.write(UTF_8.encode(json.replace('\'', '"') + "\n"));
-  }
-
-  private JsonNode request() throws IOException {
-    return new ObjectMapper().readTree(requests.readLine());
   }
 
   private JsonNode answer(String result) throws IOException {

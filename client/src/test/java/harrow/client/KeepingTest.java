@@ -1,20 +1,11 @@
 package harrow.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import harrow.testing.OpenBug;
-import java.io.BufferedReader;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.net.StandardProtocolFamily;
-import java.net.UnixDomainSocketAddress;
-import java.nio.channels.Channels;
-import java.nio.channels.ServerSocketChannel;
-import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,7 +14,6 @@ import java.util.Properties;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
-import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -31,24 +21,14 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The test plays the node's side of a real socket, for a client that takes kept messages. */
 @Timeout(60)
-class KeepingTest {
+class KeepingTest extends PlayedNode {
   private final BlockingQueue<KeptEvent> events = new LinkedBlockingQueue<>();
   private final BlockingQueue<Event> others = new LinkedBlockingQueue<>();
-  @AutoClose private ServerSocketChannel server;
-  @AutoClose private SocketChannel node;
-  @AutoClose private Client client;
-  private BufferedReader requests;
   private String followRef = "";
 
   @BeforeEach
   void connect(@TempDir Path dir) throws Exception {
-    Path socket = dir.resolve("s");
-    server = ServerSocketChannel.open(StandardProtocolFamily.UNIX);
-    server.bind(UnixDomainSocketAddress.of(socket));
-    var connecting = new FutureTask<>(() -> Client.connect(socket, others::add));
-    Thread.startVirtualThread(connecting);
-    accept();
-    client = connecting.get();
+    connect(dir, others::add);
   }
 
   @Test
@@ -313,19 +293,5 @@ class KeepingTest {
 
   private void answer(String fields) throws IOException {
     say("{'group':'g','ref':'%s',%s}".formatted(followRef, fields));
-  }
-
-  private void accept() throws IOException {
-    node = server.accept();
-    requests = new BufferedReader(Channels.newReader(node, UTF_8));
-    say("{'event':'hello','node':'a','protocol':1,'clock_ms':4000,'started_ms':1000}");
-  }
-
-  private void say(String json) throws IOException {
-    node.write(UTF_8.encode(json.replace('\'', '"') + "\n"));
-  }
-
-  private JsonNode request() throws IOException {
-    return new ObjectMapper().readTree(requests.readLine());
   }
 }

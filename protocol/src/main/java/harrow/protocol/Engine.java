@@ -418,6 +418,11 @@ public final class Engine implements Protocol {
   }
 
   @Override
+  public boolean hasLeft(String group) {
+    return registrar.hasLeft(group);
+  }
+
+  @Override
   public boolean wasInEarlierRun(String group) {
     return registrar.wasInEarlierRun(group);
   }

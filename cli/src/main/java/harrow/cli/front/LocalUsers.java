@@ -11,8 +11,10 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /**
  * Says whether a connection over loopback comes from a user who could open the node's socket. The
@@ -28,10 +30,15 @@ public final class LocalUsers {
 
   private record Groups(List<String> ids, long foundNanos) {}
 
-  private final Path socket;
+  private final Supplier<Optional<Path>> socket;
   private final Map<Integer, Groups> groups = new HashMap<>();
 
   public LocalUsers(Path socket) {
+    this(() -> Optional.of(socket));
+  }
+
+  /** For a socket that is not known until its node has started. */
+  public LocalUsers(Supplier<Optional<Path>> socket) {
     this.socket = socket;
   }
 
@@ -50,7 +57,7 @@ public final class LocalUsers {
     if (user == ROOT || user == (int) Files.getAttribute(Path.of("/proc/self"), "unix:uid")) {
       return true;
     }
-    Path real = socket.toRealPath();
+    Path real = socket.get().orElseThrow(IOException::new).toRealPath();
     boolean permitted = permits(real, user, WRITE);
     for (Path above = real.getParent(); permitted && above != null; above = above.getParent()) {
       permitted = permits(above, user, SEARCH);

@@ -4,9 +4,10 @@ import harrow.client.Client;
 import harrow.client.Event;
 import harrow.client.NodeSocket;
 import harrow.client.Subscription;
-import harrow.node.settings.DefaultPaths;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -26,13 +27,15 @@ public final class NodeOption {
     return socket == null ? NodeSocket.find() : socket;
   }
 
-  /** As {@link #socket}, but while no node runs, where one of this user's would listen. */
-  public Path expectedSocket() throws IOException {
+  /** Where the node is, if it runs, and then where else it could be. */
+  public List<Path> places() {
+    List<Path> places = new ArrayList<>(socket == null ? NodeSocket.places() : List.of());
     try {
-      return socket();
+      places.addFirst(socket());
     } catch (IOException noNode) {
-      return DefaultPaths.socket();
+      // It may yet start at any of them.
     }
+    return places;
   }
 
   public Client connect(Consumer<Event> listener) throws IOException, InterruptedException {

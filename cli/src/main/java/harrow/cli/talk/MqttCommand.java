@@ -1,7 +1,5 @@
 package harrow.cli.talk;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import harrow.bridge.Access;
 import harrow.bridge.Bridge;
 import harrow.bridge.LocalTopics;
@@ -14,7 +12,6 @@ import harrow.cli.front.Serving;
 import harrow.cli.front.TlsOptions;
 import harrow.crypto.SavedText;
 import harrow.node.Spool;
-import harrow.node.settings.DefaultPaths;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -22,7 +19,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -102,6 +98,8 @@ public final class MqttCommand implements Callable<Integer> {
   @Mixin private final TlsOptions tls = new TlsOptions();
   @Mixin private final NodeOption node = new NodeOption();
 
+  private volatile Optional<Path> reached = Optional.empty();
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     InetSocketAddress address = Serving.address(listen, "127.0.0.1:1883");
@@ -134,14 +132,18 @@ public final class MqttCommand implements Callable<Integer> {
   }
 
   private Bridge connect(Bridge bridge) throws IOException {
-    bridge.connect(node.socket());
+    Path socket = node.socket();
+    reached = Optional.of(socket);
+    bridge.connect(socket);
     return bridge;
   }
 
   private Bridge open(InetSocketAddress address, Access access, LocalTopics topics, Spool log)
       throws IOException, InterruptedException {
-    Path socket = local.isEmpty() ? Serving.awaitNode(node::socket, log) : node.expectedSocket();
-    LocalUsers users = new LocalUsers(socket);
+    if (local.isEmpty()) {
+      var _ = Serving.awaitNode(node::socket, log);
+    }
+    LocalUsers users = new LocalUsers(() -> reached);
     boolean anyUser = anonymous || passwordFile != null;
     var settings =
         new Bridge.Settings(
@@ -149,20 +151,12 @@ public final class MqttCommand implements Callable<Integer> {
             access,
             topics,
             state == null
-                ? new StatePlace(usualState(socket, address), false)
+                ? new StatePlace(
+                    UsualState.in(UsualState.home(), address.getPort(), node.places()), false)
                 : new StatePlace(state, true),
             Optional.ofNullable(keep),
             (server, client) -> anyUser || users.admit(server, client));
     return Bridge.open(settings, log::println);
-  }
-
-  /** Each port of each node has its own sessions. Systemd names a service's place. */
-  private static Path usualState(Path socket, InetSocketAddress address) {
-    String service = System.getenv("STATE_DIRECTORY");
-    Path home =
-        service == null ? DefaultPaths.stateHome().resolve("harrow-mqtt") : Path.of(service);
-    byte[] node = socket.toAbsolutePath().normalize().toString().getBytes(UTF_8);
-    return home.resolve(address.getPort() + "-" + UUID.nameUUIDFromBytes(node));
   }
 
   private void warnOfExposure(Spool log) {

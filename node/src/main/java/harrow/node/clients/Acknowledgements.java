@@ -37,6 +37,7 @@ final class Acknowledgements {
 
   /** Where a consumer's next acknowledgement goes. */
   Had of(String consumer) {
+    hasQueuedRest = false;
     return in(waiting, consumer);
   }
 

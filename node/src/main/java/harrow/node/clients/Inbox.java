@@ -91,6 +91,12 @@ final class Inbox extends PageFeed<PostReader.Page<Cursor>> {
     }
   }
 
+  boolean awaitsAcks() {
+    return unacknowledged != null
+        && !unacknowledged.isEmpty()
+        && !session.consumerIn(group).isEmpty();
+  }
+
   /** Returns the mark of the copy that the client means by that id, if that was unchecked. */
   @Nullable Digest takeUnchecked(MessageId id) {
     return unchecked.remove(id);

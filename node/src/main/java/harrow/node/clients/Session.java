@@ -56,6 +56,11 @@ public final class Session {
     return awaitsDisk;
   }
 
+  /** Whether it has named a consumer, and has yet to acknowledge something that it was told. */
+  public boolean owesAcks() {
+    return inboxes.values().stream().anyMatch(Inbox::awaitsAcks);
+  }
+
   /** Whether the client is behind, and it may yet matter whose fault that is. */
   public boolean isOnTrial(long nowUs) {
     return pace.isLosingPatience(nowUs);

@@ -139,11 +139,7 @@ public final class Switchboard {
     switch (request) {
       case Request.Send send -> send(nowUs, session, send);
       case Request.Join join -> join(nowUs, session, join);
-      case Request.AskBelongs(String group, String ref) ->
-          session.tell(
-              protocol.belongs(group)
-                  ? new Notice.Belongs(group, ref)
-                  : new Notice.Rejected("this device does not belong to " + group, group, ref));
+      case Request.AskBelongs(String group, String ref) -> session.tell(belonging(group, ref));
       case Request.Belong belong -> belong(nowUs, session, belong);
       case Request.Leave leave -> leave(nowUs, session, leave.group());
       case Request.ForStore(StoreRequest asked) when store != null ->
@@ -234,6 +230,15 @@ public final class Switchboard {
       }
     }
     tendSoon();
+  }
+
+  private Notice belonging(String group, String ref) {
+    String reason =
+        "this device %sdoes not belong to %s"
+            .formatted(protocol.hasLeft(group) ? "has left, and " : "", group);
+    return protocol.belongs(group)
+        ? new Notice.Belongs(group, ref)
+        : new Notice.Rejected(reason, group, ref);
   }
 
   private void belong(long nowUs, Session session, Request.Belong request) {

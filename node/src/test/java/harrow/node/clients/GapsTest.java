@@ -99,7 +99,9 @@ class GapsTest {
     bo.ask(new Request.AskBelongs(GROUP, "r")).await(Notice.Belongs.class);
     bo.ask(new Request.Resign(GROUP, null)).ask(new Request.AskBelongs(GROUP, "s"));
 
-    assertThat(bo.await(Notice.Rejected.class).reason()).contains("does not belong");
+    assertThat(bo.await(Notice.Rejected.class).reason())
+        .contains("does not belong")
+        .startsWith("this device has left");
   }
 
   @Test

@@ -126,6 +126,11 @@ public interface Protocol {
     return false;
   }
 
+  /** Whether this device is known to have resigned. An emptied disk knows neither. */
+  default boolean hasLeft(String group) {
+    return false;
+  }
+
   /** Whether this device was in that group before its node last started. */
   default boolean wasInEarlierRun(String group) {
     return false;

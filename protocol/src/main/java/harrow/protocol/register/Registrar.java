@@ -157,6 +157,10 @@ public final class Registrar implements Service {
     return byGroup.get(group) instanceof Kept kept && kept.own.belongs();
   }
 
+  public boolean hasLeft(String group) {
+    return byGroup.get(group) instanceof Kept kept && kept.own.hasLeft();
+  }
+
   OwnRegistration open(String group) {
     return use(group).own;
   }
