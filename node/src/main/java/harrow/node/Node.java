@@ -8,8 +8,7 @@ import harrow.crypto.Entropy;
 import harrow.crypto.Identity;
 import harrow.crypto.Revocation;
 import harrow.node.clients.Switchboard;
-import harrow.node.drill.Compilers;
-import harrow.node.drill.Drill;
+import harrow.node.drill.WarmUp;
 import harrow.node.metrics.MetricsServer;
 import harrow.node.settings.Settings;
 import harrow.node.socket.ClientSocket;
@@ -34,14 +33,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /** Puts a node together, runs it until the process is told to end, and takes it apart. */
 public final class Node {
-  /** A restart has 10 s to heal, so on a slow or crowded core the drill is cut short. */
-  private static final long DRILL_MS = 4000;
-
   private Node() {}
 
   /**
@@ -52,7 +47,7 @@ public final class Node {
    */
   public static void run(Settings settings, Log log) throws IOException {
     try (Termination termination = Termination.install()) {
-      warmUp();
+      warmUp(settings.state());
       run(settings, log, termination);
     }
   }
@@ -244,13 +239,10 @@ public final class Node {
   /**
    * It comes before any join, since a cold member slows all its groups. The launcher asks for it.
    */
-  private static void warmUp() {
+  private static void warmUp(Path state) {
     if (Boolean.getBoolean("harrow.drill")) {
       Log lost = new Log(new PrintStream(OutputStream.nullOutputStream(), true, UTF_8));
-      long endNs = System.nanoTime() + Long.getLong("harrow.drill.ms", DRILL_MS) * 1_000_000;
-      BooleanSupplier hasTime = () -> System.nanoTime() - endNs < 0;
-      Drill.run(lost::record, hasTime);
-      Compilers.awaitIdle(hasTime);
+      WarmUp.run(StateDirectory.wasUsed(state), lost::record, System::nanoTime);
     }
   }
 

@@ -45,11 +45,7 @@ public final class Rehearsal {
 
   private void play(String recording) throws IOException, InterruptedException {
     List<Actor> cast =
-        gather(
-            recording
-                + " -Dharrow.drill=true -Dharrow.drill.ms=600000 -D"
-                + NodeClasses.RECORDED
-                + "=true");
+        gather(recording + " -Dharrow.drill=true -D" + NodeClasses.RECORDED + "=true");
     Actor lead = cast.getFirst();
     for (Actor actor : cast) {
       actor.say("{'op':'join','group':'stage'}");

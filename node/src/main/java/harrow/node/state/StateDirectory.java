@@ -78,9 +78,18 @@ public final class StateDirectory implements Closeable {
 
   private StateDirectory(Path directory, Consumer<String> warn) {
     this.directory = directory;
-    this.file = directory.resolve("memory");
+    this.file = fileIn(directory);
     this.warn = warn;
     register = new RecordLog(directory.resolve("register"), warn);
+  }
+
+  private static Path fileIn(Path directory) {
+    return directory.resolve("memory");
+  }
+
+  /** Whether a node has left its memory there. */
+  public static boolean wasUsed(Path directory) {
+    return Files.exists(fileIn(directory));
   }
 
   /** Fails only for what a person must mend: a wrong path, or another node in the directory. */
