@@ -136,5 +136,4 @@ The commits ran in turn, three times each, on a 32-core machine that ran nothing
 | kept sends of 200 bytes a second (`store-costs kept`) | 4,553, 3,255, 3,828 | 4,237, 3,526, 4,270 | 3d9d4dcc |
 | one kept send until it is `stable`, ms | 2.2, 2.3, 2.3 | 2.8, 2.8, 2.8 | 3d9d4dcc |
 
-So the p99 has more than doubled, and a split takes twice as long. This has not been traced to single fixes. B302 accounts for about 0.25 s of a split.
-A guess for the rest: the calm waits rose most, groups formed 11 s sooner, and the machine was full for some seconds. Since B873 cuts the drill short, the nodes may still be compiling when the traffic begins.
+So the p99 has more than doubled, and a split takes twice as long. Most of that was B873's shorter drill, and is [traced and mended](bugs/B1080-first-starts-left-cold.md). B302 accounts for about 0.25 s of a split.
