@@ -56,7 +56,7 @@ public final class ClientSocket implements Closeable {
 
   public void onReady(long nowUs, SelectionKey key) throws IOException {
     if (key.attachment() instanceof Connection connection) {
-      connection.onReady(nowUs);
+      connection.onReady(nowUs, connections.size());
     } else {
       accept(nowUs, key.selector());
     }

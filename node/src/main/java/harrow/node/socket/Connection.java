@@ -150,7 +150,9 @@ final class Connection implements Outlet, Lines.Sink {
     return respite.endsUs() > nowUs ? Math.min(nextUs, respite.endsUs()) : nextUs;
   }
 
-  void onReady(long nowUs) {
+  /** The node has so many clients in all. */
+  void onReady(long nowUs, int clients) {
+    long untilBytes = servedBytes + arrearsBytes(nowUs, clients);
     if (blocked && key.isWritable()) {
       credit(nowUs);
     }
@@ -158,7 +160,6 @@ final class Connection implements Outlet, Lines.Sink {
     blocked &= !key.isWritable();
     try {
       refusals = 0;
-      long untilBytes = servedBytes + (respite.isOver(nowUs) ? SOCKET_BYTES : 0);
       long beforeBytes;
       do {
         beforeBytes = servedBytes;
@@ -173,6 +174,18 @@ final class Connection implements Outlet, Lines.Sink {
     } catch (IOException _) {
       broken = true;
     }
+  }
+
+  /**
+   * O12: how much to read beyond the usual turn. With one turn in each of a starved node's cycles,
+   * requests would wait in the socket, where no hold runs out and nothing is refused.
+   */
+  private int arrearsBytes(long atUs, int clients) {
+    if (respite.isOver(atUs)) {
+      return SOCKET_BYTES;
+    }
+    boolean late = atUs - nowUs > ClientSocket.AWAY_US && switchboard.protocol().pressure() > 0;
+    return late ? SOCKET_BYTES / clients : 0;
   }
 
   /** O12: the client has taken a socketful since the last cycle. */

@@ -151,6 +151,21 @@ class StarvedNodeTest {
     assertThat(refusals).as("refusals within a second").isEqualTo(1000);
   }
 
+  /** B1050: it read 16 KiB in a cycle, however long that took. */
+  @Test
+  void aStarvedOneReadsAllThatCameDuringItsLastCycle() throws IOException {
+    starve();
+    String send =
+        "{\"op\":\"send\",\"group\":\"ops\",\"ref\":\"\",\"text\":\"%s\"}\n"
+            .formatted("x".repeat(250));
+    for (int round = 0; round < 10; round++) {
+      write(send.repeat(150));
+      cycle(STARVED_US + dueUs - nowUs);
+      read(ALL);
+    }
+    assertThat(delivered).isEqualTo(10 * 150);
+  }
+
   /**
    * In each millisecond the client makes 100 sends that must be refused, if its socket has room.
    */
@@ -190,7 +205,7 @@ class StarvedNodeTest {
 
   private void cycle(long afterUs) throws IOException {
     nowUs += afterUs;
-    selector.selectNow(_ -> connection.onReady(nowUs));
+    selector.selectNow(_ -> connection.onReady(nowUs, 1));
     connection.flush();
     dueUs = switchboard.advance(nowUs);
     connection.flush();

@@ -58,6 +58,7 @@ public final class Agenda {
   private long resumedUs = LONG_AGO;
   private long pausedUs;
   private long absentUntilUs = LONG_AGO;
+  private long longAbsentUntilUs = LONG_AGO;
   private long cameUs = NEVER;
   private long cycleBeganUs = NEVER;
 
@@ -88,13 +89,21 @@ public final class Agenda {
     return absentUntilUs;
   }
 
+  /** The same for a pause that no peer rides out, whatever stalls it has seen (L9). */
+  public long longAbsentUntilUs() {
+    return longAbsentUntilUs;
+  }
+
   /** From 0 to {@link Pressure#MAX_LEVEL} (L14), or more while it is starved (L20). */
   public int pressure() {
     return starvation.pressureOr(pressure.level());
   }
 
-  /** The same while the machine is short of processor time, and otherwise 0. */
+  /** The same up to {@link Pressure#MAX_LEVEL} while processor time is short, and otherwise 0. */
   public int forcedPressure() {
+    if (Starvation.isShownBy(pressure())) {
+      return Pressure.MAX_LEVEL;
+    }
     return pressure.isForced() ? pressure.level() : 0;
   }
 
@@ -238,6 +247,7 @@ public final class Agenda {
     if (byUs > Promised.FADE_US
         && (byUs > Promised.DEEPEST_QUEUE_US || !Starvation.isWorstAt(pressure()))) {
       absentUntilUs = resumedUs;
+      longAbsentUntilUs = byUs > Promised.DEEPEST_QUEUE_US ? resumedUs : longAbsentUntilUs;
     }
   }
 

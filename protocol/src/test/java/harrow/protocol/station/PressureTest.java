@@ -133,6 +133,15 @@ class PressureTest {
     assertThat(Starvation.isShownBy(agenda.pressure())).isFalse();
   }
 
+  /** B1050: its clients were served as if it had time to spare. */
+  @Test
+  void aStarvedNodeIsShortOfProcessorTimeHoweverFullItsPackets() {
+    workUs = 400 * MS;
+    packetBytes = Protocol.MAX_DATAGRAM_BYTES;
+    pollsIn(5 * SECOND, 0);
+    assertThat(agenda.forcedPressure()).isEqualTo(Pressure.MAX_LEVEL);
+  }
+
   private long pollsIn(long forUs, long lateUs) {
     long polls = 0;
     for (long endUs = agenda.nowUs() + forUs; agenda.nowUs() < endUs; polls++) {
