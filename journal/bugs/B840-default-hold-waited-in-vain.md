@@ -13,6 +13,8 @@
 
 Clients that send again were also refused 60% more often in a simulated storm. A late refusal is the smaller harm.
 
-**Still open.** A next attempt should refuse only while a queue keeps *growing*, which that of a client with a window never does.
+**Fix.** `Growth` foretells a long wait only for a queue that has been served, and yet has *grown*, in three periods of 5 s in a row (O8). That of a client with a window does not, and one that yields to a higher priority starts afresh.
+No more are refused in a period than the queue was gaining, so a wrong guess cannot run through a file.
+*Cost:* an overload that ends just after 15 s loses a few sends that could have gone out. One of under an eighth is still refused late, and so is part of what came in the first 15 s of a heavy one.
 
-**Test.** `LastingOverloadTest.theExcessIsRefusedBeforeItsHoldRunsOut`, expected to fail. The others there guard the plain uses.
+**Test.** `LastingOverloadTest.theExcessIsRefusedBeforeItsHoldRunsOut`. The others there guard the plain uses.

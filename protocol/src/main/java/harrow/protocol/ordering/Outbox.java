@@ -54,6 +54,10 @@ public final class Outbox {
 
   /** A send, and the last time at which it may go out. */
   record Held(Send send, long untilUs) {
+    long offeredUs() {
+      return untilUs - holdUs(send);
+    }
+
     int weight() {
       return send.payload().bytes().length + OVERHEAD_BYTES;
     }
@@ -68,6 +72,7 @@ public final class Outbox {
 
     final Set<Obstacle> obstacles = EnumSet.noneOf(Obstacle.class);
 
+    final Growth growth = new Growth();
     long firstExpiryUs = NEVER;
     long view;
     int weight;
@@ -112,10 +117,18 @@ public final class Outbox {
         open.silence().waive();
         poll(open);
       }
-      long untilUs = station.nowUs() + Math.min(send.holdMs(), MAX_HOLD_MS) * MS;
+      long untilUs = station.nowUs() + holdUs(send);
       line.sinceUs = line.held.isEmpty() ? station.nowUs() : line.sinceUs;
+      if (line.held.isEmpty() || isOutranked(send)) {
+        line.growth.restart(station.nowUs(), line.held.size());
+      }
+      line.growth.poll(station.nowUs(), line.held.size());
       place(line, new Held(send, untilUs), open, true);
     }
+  }
+
+  private static long holdUs(Send send) {
+    return Math.min(send.holdMs(), MAX_HOLD_MS) * MS;
   }
 
   /** What only the limit keeps here may use the memory that it would have had once sealed. */
@@ -159,7 +172,7 @@ public final class Outbox {
 
   private boolean mayGo(Line line, Priority priority, @Nullable View open) {
     if (open == null
-        || !open.hold().admitsSend()
+        || !open.hold().admitsSendOf(line.held.element().offeredUs())
         || (open.silence().isOn() && line.obstacles.contains(Obstacle.SILENCE))) {
       return false;
     }
@@ -182,10 +195,11 @@ public final class Outbox {
       refuse(send, "the view now has a member for whom it was not meant");
       return;
     }
-    Obstacle obstacle = open == null ? Obstacle.REKEY : obstacleTo(send, line, open);
+    Obstacle obstacle = open == null ? Obstacle.REKEY : obstacleTo(entry, line, open);
     if (obstacle == null && !fresh && station.nowUs() > entry.untilUs) {
       refuse(send, "hold_ms ran out before it could go out");
     } else if (open != null && obstacle == null) {
+      line.growth.onSent(entry.weight());
       open.send(entry);
 
     } else if (obstacle != null && station.agenda.due(entry.untilUs)) {
@@ -193,7 +207,8 @@ public final class Outbox {
     } else if (fresh
         && obstacle == Obstacle.OVERLOAD
         && open != null
-        && open.pending().wouldExpire(send, line.weight, line.sinceUs)
+        && (open.pending().wouldExpire(send, line.weight, line.sinceUs)
+            || line.growth.sheds(line.weight, holdUs(send)))
         && !displaceOldest(line, send)) {
       refuse(send, obstacle.words + ", and this could not have gone out within hold_ms");
     } else {
@@ -242,8 +257,9 @@ public final class Outbox {
     return false;
   }
 
-  private @Nullable Obstacle obstacleTo(Send send, Line line, View open) {
-    if (!open.hold().admitsSend()) {
+  private @Nullable Obstacle obstacleTo(Held entry, Line line, View open) {
+    Send send = entry.send;
+    if (!open.hold().admitsSendOf(entry.offeredUs())) {
       return Obstacle.DEPARTURE;
     } else if (open.roster().size() < send.minMembers()) {
       return Obstacle.MEMBERS;
@@ -261,13 +277,17 @@ public final class Outbox {
 
   /** Each priority sees its own delay, but none is let in while a higher one is kept out. */
   private boolean isAdmitted(Send send, View open) {
+    return !isOutranked(send) && open.pending().admits(send);
+  }
+
+  private boolean isOutranked(Send send) {
     for (Map.Entry<Priority, Line> higher : lines.entrySet()) {
 
       if (higher.getKey().compareTo(send.priority()) < 0 && higher.getValue().isLimited()) {
-        return false;
+        return true;
       }
     }
-    return open.pending().admits(send);
+    return false;
   }
 
   public void withdraw(long client, @Nullable View open) {

@@ -1,9 +1,11 @@
 package harrow.protocol.ordering;
 
+import static harrow.protocol.station.Agenda.LONG_AGO;
 import static harrow.protocol.station.Agenda.NEVER;
 
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Promised;
+import java.util.ArrayDeque;
 
 /**
  * Keeps a member from sealing in a view while another member may have departed from it (O13).
@@ -18,6 +20,23 @@ import harrow.protocol.station.Promised;
 public final class SendHold {
   private static final long UNNUMBERED = Long.MAX_VALUE;
 
+  /** A further one takes the place of the latest. */
+  private static final int MAX_MARKERS = 8;
+
+  private static final class Marker {
+    final long counter;
+    final long sentUs;
+    long position = UNNUMBERED;
+
+    /** Whether nothing worse than a short pause has happened since it went out. */
+    boolean vouches = true;
+
+    Marker(long counter, long sentUs) {
+      this.counter = counter;
+      this.sentUs = sentUs;
+    }
+  }
+
   private final Agenda agenda;
 
   /** No absence of this node's that ended by then casts doubt on the view. */
@@ -28,12 +47,13 @@ public final class SendHold {
 
   private boolean wantsMarker;
 
-  /** The counter of the latest marker, while that is under way, or 0. */
-  private long counter;
+  /** Those under way, oldest first. */
+  private final ArrayDeque<Marker> markers = new ArrayDeque<>(0);
 
-  private long position = UNNUMBERED;
-  private long sentUs;
-  private long latestUs;
+  private long waitingUs;
+
+  /** Every member is proved to have been there after this time. */
+  private long vouchedUs = LONG_AGO;
 
   SendHold(Agenda agenda) {
     this.agenda = agenda;
@@ -50,6 +70,9 @@ public final class SendHold {
    * last view. The proof is sought at once, since nothing else may ever end this hold.
    */
   private void noteAbsence() {
+    if (agenda.longAbsentUntilUs() > presentUs) {
+      impose();
+    }
     if (agenda.absentUntilUs() > presentUs) {
       presentUs = agenda.absentUntilUs();
       owesMarker = wantsMarker = true;
@@ -58,45 +81,65 @@ public final class SendHold {
 
   void impose() {
     owesMarker = true;
+    vouchedUs = LONG_AGO;
+    markers.forEach(marker -> marker.vouches = false);
   }
 
   /** Asked only for a send that is waiting. If the answer is no, the proof is sought. */
   boolean admitsSend() {
     noteAbsence();
     wantsMarker = owesMarker;
-    return !owesMarker && counter == 0;
+    return !owesMarker && markers.isEmpty();
   }
 
-  /** Since when a marker has been under way, if one is. */
+  /**
+   * The same for a send that was offered at that time. If all were there after that, a short pause
+   * since then only delays it, as it would have on the way. Pauses can come faster than proofs.
+   */
+  boolean admitsSendOf(long offeredUs) {
+    return admitsSend() || offeredUs <= vouchedUs;
+  }
+
+  /** Since when no proof has come that was of any use, if one is awaited. */
   long sinceUs() {
-    return counter == 0 ? NEVER : sentUs;
+    return markers.isEmpty() ? NEVER : waitingUs;
   }
 
   /** It does not wait for an earlier marker's proof, but a burst of verdicts shares one. */
   boolean needsMarker(long roundTripUs) {
     noteAbsence();
-    return wantsMarker && (counter == 0 || agenda.due(latestUs + Promised.FADE_US + roundTripUs));
+    return wantsMarker
+        && (markers.isEmpty()
+            || agenda.due(markers.getLast().sentUs + Promised.FADE_US + roundTripUs));
   }
 
-  void onMarkerSent(long markersCounter, long nowUs) {
-    sentUs = counter == 0 ? nowUs : sentUs;
-    latestUs = nowUs;
+  void onMarkerSent(long counter, long nowUs) {
+    waitingUs = markers.isEmpty() ? nowUs : waitingUs;
     owesMarker = false;
     wantsMarker = false;
-    counter = markersCounter;
-    position = UNNUMBERED;
+    if (markers.size() == MAX_MARKERS) {
+      markers.removeLast();
+    }
+    markers.add(new Marker(counter, nowUs));
   }
 
-  void onMarkerOrdered(long markersCounter, long markersPosition) {
-    if (markersCounter == counter) {
-      position = markersPosition;
+  void onMarkerOrdered(long counter, long position) {
+    for (Marker marker : markers) {
+      marker.position = marker.counter == counter ? position : marker.position;
     }
   }
 
-  /** Returns whether the marker under way has just been proved. */
+  /** Returns whether that may let a send out. */
   boolean onProved(long upTo) {
-    boolean proved = counter != 0 && upTo >= position;
-    counter = proved ? 0 : counter;
-    return proved;
+    boolean frees = false;
+    while (!markers.isEmpty() && upTo >= markers.element().position) {
+      Marker proved = markers.remove();
+      if (proved.vouches) {
+        vouchedUs = proved.sentUs;
+        waitingUs = agenda.nowUs();
+      }
+      frees |= proved.vouches || markers.isEmpty();
+    }
+    return frees;
   }
 }

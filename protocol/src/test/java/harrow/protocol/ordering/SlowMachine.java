@@ -25,6 +25,11 @@ final class SlowMachine extends Node {
     boot(settings, entropy);
   }
 
+  /** As by a signal. Unlike a frozen computer, it loses nothing. */
+  void pauseUntil(long timeUs) {
+    busyUntilUs = timeUs;
+  }
+
   void whenFree(LongConsumer input) {
     inputs.add(input);
   }

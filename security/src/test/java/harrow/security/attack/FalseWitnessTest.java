@@ -59,14 +59,24 @@ class FalseWitnessTest {
     @ValueSource(booleans = {false, true})
     void norConfirmALeaveByAnsweringForItOrSayingThatItHasLeft(boolean left) {
       Host leaver = members.get(1);
+      String leaversKey = leaver.view(GROUP).keyId();
       board(0, left ? places(3) : places(3, 4), left ? places(4) : places());
       members.get(3).freeze(true);
       last.freeze(true);
       leaver.leave(GROUP);
       mesh.await(6 * SECOND, "the leave ends", () -> !leaver.isIn(GROUP));
 
-      // It has yet to find out, and so has not ended the leaver's view.
-      assertThat(last.view(GROUP).members()).anyMatch(member -> member.startsWith(leaver + "/"));
+      // It has yet to find out. The leaver's key is open there, and only its pause holds a send.
+      mesh.split(List.of(last));
+      last.freeze(false);
+      last.send(GROUP, "under the leaver's key");
+      assertThat(last.status().groups())
+          .singleElement()
+          .satisfies(group -> {
+            assertThat(group.phase()).isEqualTo("open");
+            assertThat(group.keyId()).isEqualTo(leaversKey);
+            assertThat(group.heldBecause()).contains("may have departed");
+          });
       assertThat(leaver.all(Event.Left.class)).map(Event.Left::confirmed).containsExactly(false);
     }
 
