@@ -423,8 +423,13 @@ public final class Engine implements Protocol {
   }
 
   @Override
-  public boolean wasInEarlierRun(String group) {
-    return registrar.wasInEarlierRun(group);
+  public boolean wasInEarlierRun(String group, boolean passing) {
+    return registrar.wasInEarlierRun(group, passing);
+  }
+
+  @Override
+  public void expectVisitor(String group, boolean expected) {
+    registrar.lastMembership(group).expectVisitor(expected);
   }
 
   @Override

@@ -57,7 +57,7 @@ public final class Switchboard {
   private final Map<String, Seat> seats = new LinkedHashMap<>();
   private final List<Session> sessions = new ArrayList<>();
   private final Sends sends = new Sends(this::review);
-  private final Returns returns = new Returns();
+  private final Returns returns;
   private final Protocol protocol;
   private final Disk disk;
   private long lastSessionId;
@@ -84,6 +84,7 @@ public final class Switchboard {
   public Switchboard(Function<Listeners, Protocol> start, Disk disk) {
     this.disk = disk;
     protocol = start.apply(new Listeners(this::hear, this::hasRoom));
+    returns = new Returns(protocol);
   }
 
   /**
@@ -216,12 +217,12 @@ public final class Switchboard {
     } else {
       session.wantKept(group, request.kept());
       boolean isUnsaid = request.after().equals(Optional.of(Position.UNSAID));
-      if (!isUnsaid || returns.mayBeReturning(group) || protocol.wasInEarlierRun(group)) {
+      if (!isUnsaid || returns.mayBeReturning(group, request.passing())) {
         request.after().ifPresent(heard -> session.positions.put(group, heard));
       }
       seat.join(nowUs, session, request.passing());
       if (isUnsaid && seat.holds(session)) {
-        returns.onJoin(session, group);
+        returns.onJoin(session, group, request.passing());
       }
       // A join that was refused must leave nothing behind.
       session.wantKept(group, request.kept() && seat.holds(session));

@@ -29,10 +29,14 @@ final class Warned {
   /** Until then the node is learning who was away before the client came, and nothing waits. */
   private long catchesUpUntilUs = NEVER;
 
+  /** Those that it has seen go meanwhile, and so were not away before it came. */
+  private final Set<String> met = new HashSet<>();
+
   private boolean isNew = true;
 
   void add(Collection<String> devices) {
     known.addAll(devices);
+    met.addAll(devices);
   }
 
   /** Returns those of whom the client must be told now. */
@@ -46,13 +50,17 @@ final class Warned {
     List<String> due = new ArrayList<>();
     for (String device : missing) {
       if (!known.contains(device)
-          && (atOnce || nowUs >= suspectedUs.computeIfAbsent(device, _ -> nowUs) + MEETING_US)) {
+          && ((atOnce && !met.contains(device))
+              || nowUs >= suspectedUs.computeIfAbsent(device, _ -> nowUs) + MEETING_US)) {
         due.add(device);
         known.add(device);
         suspectedUs.remove(device);
       }
     }
     isNew = false;
+    if (nowUs >= catchesUpUntilUs) {
+      met.clear();
+    }
     if (view.absence().complete()) {
       catchesUpUntilUs = Math.min(catchesUpUntilUs, nowUs);
     } else if (hasCompany) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class GapsTest {
@@ -54,6 +55,35 @@ class GapsTest {
           List.of());
     }
     audience.brief(70_000_000);
+    assertThat(gaps(client)).isEqualTo(arrives ? none : List.of("SPLIT [cy]"));
+  }
+
+  /** It resigns and joins again while a new node is still learning who is away. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soIsOneThatTheClientHasSeenGo(boolean arrives) {
+    Client client = pair.new Client(pair.bo);
+    Audience audience = new Audience(GROUP);
+    audience.attach(client.session);
+    List<String> none = List.of();
+    List<String> two = List.of("ana/1", "bo/1");
+    List<String> all = List.of("ana/1", "bo/1", "cy/1");
+    List<String> cy = List.of("cy/1");
+    audience.install(
+        new Event.View(GROUP, "u", "bo/1", all, all, none, none, "k", null, ""), List.of());
+    audience.brief(0);
+    audience.install(
+        new Event.View(GROUP, "v", "bo/1", two, two, none, cy, "l", null, ""), List.of());
+    audience.brief(500_000);
+    audience.correct(new Event.Missing(GROUP, "v", new Status.Absence(List.of("cy"), false, none)));
+    long dueUs = audience.brief(800_000);
+    assertThat(gaps(client)).isEmpty();
+
+    if (arrives) {
+      audience.install(
+          new Event.View(GROUP, "w", "bo/1", all, two, cy, none, "m", null, ""), List.of());
+    }
+    audience.brief(dueUs);
     assertThat(gaps(client)).isEqualTo(arrives ? none : List.of("SPLIT [cy]"));
   }
 
@@ -156,6 +186,37 @@ class GapsTest {
     assertThat(gaps(resume(Position.UNSAID)))
         .isEqualTo(wasCutOff ? List.of("REJOIN []") : List.of());
     assertThat(gaps(pair.join(pair.ana))).as("of one that says that it is new").isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "false, false, true",
+    "false, true, false",
+    "true, false, true",
+    "true, true, true",
+  })
+  void aVisitorIsNotTakenForAMemberThatWasCutOff(boolean passed, boolean passes, boolean gap) {
+    for (boolean restarts : List.of(false, true)) {
+      String name = "cy-" + restarts;
+      Client first = joinUnsaid(pair.add(name), passed);
+      if (!restarts) {
+        first.node.disconnect(pair.nowUs, first.session);
+      }
+      Switchboard node = restarts ? pair.restartLast(name, true) : first.node;
+
+      assertThat(gaps(joinUnsaid(node, passes)).contains("REJOIN []"))
+          .as("a rejoin gap, if the node restarts: " + restarts)
+          .isEqualTo(gap);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norIsAnybodyForAVisitorThatLeftBeforeARestart(boolean passes) {
+    joinUnsaid(pair.add("cy"), true).leave().await(Notice.Left.class);
+    pair.runFor(10_000);
+
+    assertThat(gaps(joinUnsaid(pair.restartLast("cy", true), passes))).isEmpty();
   }
 
   @Test
@@ -274,6 +335,15 @@ class GapsTest {
     bo.awaitMembers(2);
     ana.awaitMembers(2);
     return bo;
+  }
+
+  private Client joinUnsaid(Switchboard node, boolean passing) {
+    Client client = pair.new Client(node);
+    client
+        .ask(new Request.Join(GROUP, Optional.of(Position.UNSAID), passing))
+        .await(Notice.View.class);
+    pair.runFor(1_000_000);
+    return client;
   }
 
   private Client resume(Position heard) {

@@ -131,10 +131,16 @@ public interface Protocol {
     return false;
   }
 
-  /** Whether this device was in that group before its node last started. */
-  default boolean wasInEarlierRun(String group) {
+  /**
+   * Whether this device had joined that group before its node last started, or, if {@code passing},
+   * {@linkplain #expectVisitor expected a visitor} then.
+   */
+  default boolean wasInEarlierRun(String group, boolean passing) {
     return false;
   }
+
+  /** Notes on disk whether a client that is passing in that group may come back in a later run. */
+  default void expectVisitor(String group, boolean expected) {}
 
   Status status(long nowUs);
 

@@ -49,8 +49,8 @@ final class Inbox {
         case KNOWN -> each.remove();
         case TOO_SOON -> {}
         case LACKS_CREDENTIAL -> {
-          if (!registrar.exchange.isOnItsWay(next.credential())) {
-            registrar.exchange.fetch(next.credential(), from);
+          if (!registrar.exchange.isOnItsWay(next.proof())) {
+            registrar.exchange.fetch(next.proof(), from);
           }
         }
         case FORGED -> {

@@ -34,10 +34,11 @@ final class JoinTimes {
   }
 
   /** It must come after the register has been restored, which dates every join from now. */
-  void restore(byte[] record, Predicate<String> belongs) {
+  void restore(byte[] record, Predicate<String> belongs, Uptimes earlier) {
     Reader in = new Reader(record);
     String device = in.text();
-    boolean isOfThisBoot = in.id() == station.boot.id() && station.boot.id() != 0;
+    long boot = in.id();
+    boolean isOfThisBoot = boot == station.boot.id() && station.boot.id() != 0;
     Join saved =
         new Join(in.upTo(Integer.MAX_VALUE), in.upTo(Member.MAX_SERIAL), in.id(), in.flag());
     if (isSelf(device)) {
@@ -46,7 +47,8 @@ final class JoinTimes {
     } else if (others.get(device) instanceof Join held
         && held.generation() == saved.generation()
         && held.serial() == saved.serial()) {
-      long knownUs = isOfThisBoot ? saved.knownUs() : held.knownUs();
+      long knownUs =
+          isOfThisBoot ? saved.knownUs() : uptimeUs() - earlier.sinceUs(boot, saved.knownUs());
       put(device, new Join(held.generation(), held.serial(), knownUs, saved.sawItArrive()));
     }
   }

@@ -21,7 +21,9 @@ public final class LastMembership {
   private final Agenda agenda;
   private long end = NONE;
   private long endedUs;
-  private boolean isOfEarlierRun;
+  private boolean hadVisitor;
+  private boolean hasVisitor;
+  private long savedEnd = NONE;
   private List<byte[]> records = List.of();
 
   LastMembership(Agenda agenda) {
@@ -30,14 +32,18 @@ public final class LastMembership {
   }
 
   void restore(byte[] record) {
-    end = new Reader(record).id();
-    isOfEarlierRun = end != NONE;
+    Reader in = new Reader(record);
+    end = in.id();
+    savedEnd = end;
+    hadVisitor = in.remaining() > 0 ? in.flag() : end != NONE;
     records = List.of(record);
   }
 
   /** The register shows that there was one. The record of its end may be lost, or never written. */
   void presume() {
-    restore(recordOf(UNKNOWN));
+    end = UNKNOWN;
+    hadVisitor = true;
+    save(end);
   }
 
   /** What a joiner answers a roll call with. */
@@ -48,7 +54,7 @@ public final class LastMembership {
   }
 
   public void onJoin() {
-    records = List.of(recordOf(UNKNOWN));
+    save(UNKNOWN);
   }
 
   /** A membership that had no view has no end. */
@@ -57,12 +63,21 @@ public final class LastMembership {
       end = reached.getAsLong();
       endedUs = agenda.nowUs();
     }
-    records = List.of(recordOf(end));
+    save(end);
   }
 
-  /** Whether the device was in the group before its node last started. */
-  boolean precedesThisRun() {
-    return isOfEarlierRun;
+  /** See {@link harrow.protocol.api.Protocol#expectVisitor}. */
+  public void expectVisitor(boolean expected) {
+    if (hasVisitor != expected) {
+      hasVisitor = expected;
+      save(savedEnd);
+      agenda.soon();
+    }
+  }
+
+  /** Whether an earlier run expected a visitor, or its record does not say. */
+  boolean hadVisitor() {
+    return hadVisitor;
   }
 
   /** What the disk should keep. It is the same list until something has changed. */
@@ -70,7 +85,9 @@ public final class LastMembership {
     return records;
   }
 
-  private static byte[] recordOf(long end) {
-    return new Writer(Long.BYTES).id(end).toBytes();
+  private void save(long reached) {
+    savedEnd = reached;
+    records =
+        List.of(new Writer(Long.BYTES + 1).id(reached).flag(hadVisitor || hasVisitor).toBytes());
   }
 }

@@ -93,14 +93,17 @@ final class Register {
     if ((held != null && !offered.isLaterThan(held)) || isRevoked(offered.credential())) {
       return Verdict.KNOWN;
     }
-    Credential holder = station.credentials.find(offered.credential());
+    Credential holder = station.credentials.find(offered.proof());
     if (holder == null) {
       return Verdict.LACKS_CREDENTIAL;
     }
-    if (hasChangedTooOften(offered.device())) {
+    if (hasChangedTooOften(offered.device())
+        || (offered.isLapse() && !isVoid(offered.credential()))) {
       return Verdict.TOO_SOON;
     }
-    if (!offered.isSignedBy(holder, group)) {
+    if (!(offered.isLapse()
+        ? endsGrant(holder, offered.credential())
+        : offered.isSignedBy(holder, group))) {
       return Verdict.FORGED;
     }
     if (held != null) {
@@ -304,9 +307,26 @@ final class Register {
 
   /** A device that was issued again before its deputy's end still belongs, though it may be off. */
   private boolean isRevoked(CredentialName credential) {
-    return station.revocations.covers(credential.device(), credential.generation())
+    return isVoid(credential)
         && !Revocation.supersedesOnly(
             station.revocations.generations().getOrDefault(credential.device(), 0));
+  }
+
+  private boolean isVoid(CredentialName credential) {
+    return station.revocations.covers(credential.device(), credential.generation());
+  }
+
+  /** G16: that is the latest credential of a device whose earlier ones may have been revoked. */
+  void onSuccessor(Credential latest) {
+    if (latestJoin(latest.name()) instanceof Sighting join
+        && isVoid(join.credential())
+        && endsGrant(latest, join.credential())) {
+      put(Registration.lapseOf(join.credential(), CredentialName.of(latest)));
+    }
+  }
+
+  private boolean endsGrant(Credential later, CredentialName earlier) {
+    return later.generation() > earlier.generation() && !later.grants(group);
   }
 
   Absent absentFrom(Roster roster) {

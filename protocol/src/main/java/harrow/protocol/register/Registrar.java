@@ -1,7 +1,11 @@
 package harrow.protocol.register;
 
 import static harrow.protocol.wire.MalformedException.require;
+import static java.util.Comparator.comparingInt;
+import static java.util.function.BinaryOperator.maxBy;
 
+import harrow.crypto.Credential;
+import harrow.crypto.Revocation;
 import harrow.protocol.api.Memory;
 import harrow.protocol.frame.DeviceFrame.Challenge;
 import harrow.protocol.frame.DeviceFrame.Noted;
@@ -13,6 +17,7 @@ import harrow.protocol.link.Links;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.service.Service;
 import harrow.protocol.station.Agenda;
+import harrow.protocol.station.CredentialName;
 import harrow.protocol.station.Station;
 import harrow.protocol.wire.MalformedException;
 import java.util.LinkedHashMap;
@@ -37,6 +42,7 @@ public final class Registrar implements Service {
   private static final String UNFINISHED = "unfinished";
   private static final String DOUBTS = "doubts";
   private static final String SINCE = "since";
+  private static final String UPTIME = "uptime";
   private static final String OTHER_VERSIONS = "other-versions";
   private static final List<String> OF_A_GROUP =
       List.of(SIGNED, SIGHTED, OWED, ENDED, UNFINISHED, DOUBTS, SINCE);
@@ -49,6 +55,7 @@ public final class Registrar implements Service {
     final CrossCheck crossCheck;
     final Unfinished unfinished;
     final LastMembership last = new LastMembership(station.agenda);
+    boolean hadJoined;
     long savedVersion;
     long savedJoinTimes;
     List<byte[]> savedOwed = List.of();
@@ -70,9 +77,11 @@ public final class Registrar implements Service {
   private final Station station;
   private final Links links;
   private final String authority;
+  private final Uptimes uptimes;
   private final LinkedHashMap<String, Kept> byGroup = new LinkedHashMap<>();
   private final Map<String, List<byte[]>> tables;
   private final Consumer<Map<String, List<byte[]>>> disk;
+  private boolean mayHaveLapses;
   private long arrivalsSaved;
   private long otherVersionsSaved;
   private long announcedUs = Agenda.LONG_AGO;
@@ -93,6 +102,8 @@ public final class Registrar implements Service {
     restore(CREDENTIALS, station.credentials::restore);
     otherVersions = new OtherVersions(station, links);
     restore(OTHER_VERSIONS, otherVersions::restore);
+    uptimes = new Uptimes(station);
+    restore(UPTIME, uptimes::restore);
     for (String table : saved.keySet()) {
       String group = table.substring(table.lastIndexOf('/') + 1);
       if (OF_A_GROUP.stream().anyMatch(kind -> table.equals(table(kind, group)))) {
@@ -111,6 +122,9 @@ public final class Registrar implements Service {
     restore(table(SIGHTED, group), record -> kept.register.put(Sighting.parse(record)));
     restore(table(SIGNED, group), record -> kept.register.put(new Registration(record)));
     var _ = kept.register.dropRevoked();
+    kept.hadJoined =
+        kept.register.find(station.identity.name()) != null
+            || kept.register.belongs(station.identity.name());
     if (kept.register.knows(station.identity.name())) {
       kept.last.presume();
     }
@@ -119,7 +133,7 @@ public final class Registrar implements Service {
     }
     restore(
         table(SINCE, group),
-        record -> kept.register.joinTimes.restore(record, kept.register::belongs));
+        record -> kept.register.joinTimes.restore(record, kept.register::belongs, uptimes));
     restore(table(ENDED, group), kept.last::restore);
     restore(table(OWED, group), kept.own::restore);
     kept.own.onRestored();
@@ -169,9 +183,10 @@ public final class Registrar implements Service {
     return use(group).last;
   }
 
-  /** Whether this device was in that group before its node last started. */
-  public boolean wasInEarlierRun(String group) {
-    return byGroup.get(group) instanceof Kept kept && kept.last.precedesThisRun();
+  /** See {@link harrow.protocol.api.Protocol#wasInEarlierRun}. */
+  public boolean wasInEarlierRun(String group, boolean passing) {
+    return byGroup.get(group) instanceof Kept kept
+        && (passing ? kept.last.hadVisitor() : kept.hadJoined);
   }
 
   Unfinished unfinished(String group) {
@@ -252,6 +267,7 @@ public final class Registrar implements Service {
 
   @Override
   public void onRevocation() {
+    mayHaveLapses = true;
     for (Kept kept : byGroup.values()) {
       kept.unfinished.checkAgain();
       if (kept.register.onRevocation()) {
@@ -270,11 +286,31 @@ public final class Registrar implements Service {
     if (station.nowUs() - announcedUs >= ANNOUNCE_GAP_US) {
       announcedUs = station.nowUs();
       otherVersions.poll();
+      endLostGrants();
       for (Kept kept : byGroup.values()) {
         if (kept.own.hasNews()) {
           kept.own.review();
           kept.own.announce(links);
         }
+      }
+    }
+  }
+
+  private void endLostGrants() {
+    if (!mayHaveLapses || station.revocations.isEmpty()) {
+      return;
+    }
+    mayHaveLapses = false;
+    Map<String, Integer> revoked = station.revocations.generations();
+    Map<String, CredentialName> latest = new LinkedHashMap<>();
+    for (CredentialName name : station.credentials.names()) {
+      if (revoked.get(name.device()) instanceof Integer upTo && Revocation.supersedesOnly(upTo)) {
+        latest.merge(name.device(), name, maxBy(comparingInt(CredentialName::generation)));
+      }
+    }
+    for (CredentialName name : latest.values()) {
+      if (station.credentials.find(name) instanceof Credential successor) {
+        byGroup.values().forEach(kept -> kept.register.onSuccessor(successor));
       }
     }
   }
@@ -320,7 +356,9 @@ public final class Registrar implements Service {
             register.sightings().stream().map(Sighting::encoded).toList());
       }
     }
-    if (changed) {
+    if (changed || (uptimes.isDue() && !byGroup.isEmpty())) {
+      tables.put(UPTIME, uptimes.take());
+      mayHaveLapses = true;
       disk.accept(new LinkedHashMap<>(tables));
     }
   }

@@ -5,12 +5,14 @@ import static harrow.protocol.wire.MalformedException.require;
 import harrow.crypto.Credential;
 import harrow.crypto.Hash;
 import harrow.crypto.Identity;
+import harrow.protocol.api.Address;
 import harrow.protocol.roster.Incarnation;
 import harrow.protocol.roster.Member;
 import harrow.protocol.station.Contact;
 import harrow.protocol.station.CredentialName;
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Comparator;
 
@@ -22,10 +24,13 @@ public final class Registration {
   private static final String LABEL = "harrow registration";
   private static final int SIGNATURE_BYTES = 64;
 
+  /** No device signs it, and a build that knows no lapses takes it for old news. */
+  private static final int LAPSE = 0;
+
   /** The fingerprint settles a tie, as between two that a device signed before and after a wipe. */
   private static final Comparator<Registration> ORDER =
       Comparator.<Registration>comparingInt(each -> each.credential.generation())
-          .thenComparingInt(Registration::serial)
+          .thenComparingInt(Registration::rank)
           .thenComparingLong(Registration::fingerprint);
 
   private final byte[] encoded;
@@ -58,6 +63,37 @@ public final class Registration {
       out.id(run);
     }
     return new Registration(out.raw(device.sign(LABEL, statement(group, out.toBytes()))).toBytes());
+  }
+
+  /**
+   * A leave that anybody can write for a device that has lost its grant (G16). In place of a
+   * signature it names the later credential.
+   */
+  static Registration lapseOf(CredentialName ended, CredentialName successor) {
+    Writer out = new Writer(128);
+    new Contact(ended.device(), "", Address.UNKNOWN).write(out);
+    out.number(ended.generation())
+        .fixed(Integer.toUnsignedLong(ended.id()), Credential.SHORT_ID_BYTES);
+    ByteBuffer proof = ByteBuffer.allocate(SIGNATURE_BYTES);
+    proof.putInt(successor.generation()).putInt(successor.id());
+    return new Registration(out.number(LAPSE).id(0).raw(proof.array()).toBytes());
+  }
+
+  boolean isLapse() {
+    return serial == LAPSE;
+  }
+
+  /** The credential that is needed to check it. */
+  CredentialName proof() {
+    ByteBuffer proof = ByteBuffer.wrap(encoded, encoded.length - SIGNATURE_BYTES, SIGNATURE_BYTES);
+    return isLapse()
+        ? new CredentialName(device(), proof.getInt() & Integer.MAX_VALUE, proof.getInt())
+        : credential;
+  }
+
+  /** Its place among those of one generation. A lapse is the last. */
+  int rank() {
+    return isLapse() ? Integer.MAX_VALUE : serial;
   }
 
   boolean isSignedBy(Credential holder, String group) {

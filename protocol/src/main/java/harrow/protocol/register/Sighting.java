@@ -35,7 +35,7 @@ record Sighting(CredentialName credential, int serial, byte[] encoded) {
   boolean isCoveredBy(Registration signed) {
     int generation = signed.credential().generation();
     return generation == credential.generation()
-        ? signed.serial() >= serial
+        ? signed.rank() >= serial
         : generation > credential.generation();
   }
 }

@@ -123,6 +123,29 @@ class SeniorityTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {GROUP, "maps"})
+  void andOnlyInTheGroupsThatItIsStillGranted(String granted) {
+    joinAndStop(mesh.enrol("eve", GROUP));
+    var deputy = mesh.ca.appoint(List.of("eve"), List.of(GROUP), mesh.entropy);
+    Identity again = mesh.enrol("eve", granted);
+    witness.revoke(mesh.ca.revoke(deputy.warrants().getFirst()).encode());
+    Host inBoth = mesh.start(mesh.enrol("flo", GROUP, "maps"), "far").join(GROUP);
+    Host eve = mesh.start(again, "far", List.of(inBoth.address()));
+    hosts.forEach(host -> mesh.sever(host, eve));
+    mesh.runFor(20 * SECOND);
+    eve.freeze(true);
+    Host newcomer = mesh.start(mesh.enrol("newcomer", GROUP), "far").join(GROUP);
+    dan.restart(dan.disk()).join(GROUP);
+    mesh.runFor(20 * SECOND);
+
+    for (Host host : List.of(inBoth, witness, dan, newcomer)) {
+      var absence = host.status().groups().getFirst().absence();
+      assertThat(absence.missing()).isEqualTo(granted.equals(GROUP) ? List.of("eve") : List.of());
+      assertThat(absence.complete()).isTrue();
+    }
+  }
+
   private Host joinAndStop(Identity device) {
     Host host = mesh.start(device, "far").join(GROUP);
     mesh.runFor(10 * SECOND);
