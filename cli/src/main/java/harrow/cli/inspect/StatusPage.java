@@ -107,7 +107,8 @@ record StatusPage(Status status, boolean all) {
         rows.add(note(Ink.BAD.on("missing: " + names(group.missing()))));
       }
       if (!group.missingComplete()) {
-        rows.add(note(Ink.WARN.on("others may be missing: no member has said yet who belongs")));
+        rows.add(
+            note(Ink.WARN.on("others may be missing: the members have yet to say who belongs")));
       }
       if (!group.waitingFor().isEmpty()) {
         rows.add(note(Ink.WARN.on("the new key waits for: " + names(group.waitingFor()))));

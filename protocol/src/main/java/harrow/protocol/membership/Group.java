@@ -423,7 +423,7 @@ public final class Group {
         view == null ? "" : view.label(),
         view == null ? "" : view.keyId(),
         view == null ? List.of() : Roster.labels(view.roster().members()),
-        seat.absence(),
+        seat.absenceNow(),
         outbox.size(),
         outbox.obstacle(),
         seat.waitingFor(),

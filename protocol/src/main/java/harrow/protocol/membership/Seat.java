@@ -506,6 +506,18 @@ final class Seat implements Surroundings {
         : Status.Absence.UNKNOWN;
   }
 
+  /** G6: the same for this moment. Members that have gone on alone may have met anybody since. */
+  Status.Absence absenceNow() {
+    Status.Absence ofView = absence();
+    boolean isInTouch =
+        views.open() instanceof View open
+            && !open.hold().seeksProof()
+            && tree.isSure()
+            && alarms.named().isEmpty()
+            && tree.children().stream().noneMatch(child -> child.link.isSuspect());
+    return new Status.Absence(ofView.missing(), ofView.complete() && isInTouch, ofView.passing());
+  }
+
   @Nullable Bottleneck bottleneck() {
     return bottlenecks.bottleneck();
   }

@@ -142,4 +142,9 @@ public final class SendHold {
     }
     return frees;
   }
+
+  /** Whether a proof that everybody is still there is due, or under way. */
+  public boolean seeksProof() {
+    return agenda.absentUntilUs() > presentUs || wantsMarker || !markers.isEmpty();
+  }
 }

@@ -179,9 +179,15 @@ final class Room {
   }
 
   void onStatus(Status.Group status, List<String> revoked) {
+    // A status also doubts a list for the moments in which its view is in doubt.
+    boolean complete =
+        status.missingComplete()
+            || (latestAbsence instanceof Absence told
+                && told.view().equals(status.view())
+                && told.missing().equals(status.missing())
+                && told.complete());
     Absence absence =
-        new Absence(
-            group, status.view(), status.missing(), status.missingComplete(), status.passing());
+        new Absence(group, status.view(), status.missing(), complete, status.passing());
     if (!presence.learn(absence)) {
       return;
     }
