@@ -2,6 +2,7 @@
 
 - **Found by** a tester of the fixes, a model.
 - **How it showed.** A node and then a slow `sub` got SIGTERM. The next `sub` printed 225 of 1,000 messages again. None was lost.
-- **Cause.** The client goes on with what its socket holds, and its acknowledgements reach nobody.
-- **Open.** Nothing was built. The library could stop at its first failed write, but has repeated one by then, and would lose messages that an older node takes for had. A stopping node could wait for acknowledgements, but has only 5 s, so it would also need a window of unacknowledged messages.
-- **Test.** `KeepingTest.aStoredMessageIsNotToldOnceItsNodeTakesNoAcknowledgement`, expected to fail.
+- **Cause.** The client went on with what its socket held, and its acknowledgements reached nobody.
+- **Fix.** A node that stops politely removes its socket's file, which the library can see ahead of its backlog. It then leaves the stored messages to the node's next run, and the node waits up to 2 s for the one that is in hand. If somebody else has removed the file, the node's answer to a question comes before any `left`, and the library goes on.
+- **Rejected.** Stopping at the first failed write would withhold orders after a crash, from which the node may never return. So the test that asked for that is replaced. Live messages are still told, since the disk may not have them, and can so come again.
+- **Test.** `StoppingNodeTest`, and `ClosingClientTest.aStoppingNodeWaitsForTheAckOfWhatAConsumerHasInHand`.

@@ -1,5 +1,7 @@
 package harrow.bridge;
 
+import static harrow.client.HarrowException.PASSING;
+
 import com.sun.management.UnixOperatingSystemMXBean;
 import harrow.client.Event;
 import harrow.client.KeptEvent;
@@ -268,7 +270,7 @@ public final class Bridge implements AutoCloseable {
   }
 
   /** Drops the clients, and gives their queued publications a few seconds to go out. */
-  public void finish() {
+  public synchronized void finish() {
     if (loop.isShuttingDown()) {
       return;
     }
@@ -345,7 +347,7 @@ public final class Bridge implements AutoCloseable {
     broker.on(event);
     if (event instanceof Event.Left left
         && required.contains(left.group())
-        && !Groups.PASSING.contains(left.reason())) {
+        && !PASSING.contains(left.reason())) {
       failure.complete("it is out of " + left.group() + ": " + left.reason());
     }
   }

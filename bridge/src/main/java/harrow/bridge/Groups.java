@@ -1,6 +1,5 @@
 package harrow.bridge;
 
-import harrow.client.Event;
 import harrow.client.KeptMessage;
 import harrow.client.Outcome;
 import harrow.client.Put;
@@ -9,22 +8,12 @@ import harrow.client.Stamp;
 import harrow.client.Will;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** The bridge's way into Harrow. Its futures complete on the event loop, and never fail. */
 interface Groups {
   String NOT_RUNNING = "the node is not running";
-
-  /** The reasons for a refusal that say nothing against the request: a later one may succeed. */
-  Set<String> PASSING =
-      Set.of(
-          NOT_RUNNING,
-          "the node is stopping",
-          Event.Left.DISCONNECTED,
-          Event.Left.SHUTDOWN,
-          Event.Left.SLOW);
 
   /**
    * Joins and watches the group's values, unless already joined. The result comes after the first

@@ -1,5 +1,7 @@
 package harrow.bridge;
 
+import static harrow.client.HarrowException.PASSING;
+
 import harrow.client.Event;
 import harrow.client.Outcome;
 import java.util.HashSet;
@@ -251,7 +253,7 @@ final class Lane {
     } else if (isLatest
         && outcome instanceof Outcome.Refused(String reason)
         && !reason.startsWith(VIEW_ENDED)
-        && !Groups.PASSING.contains(reason)) {
+        && !PASSING.contains(reason)) {
       copy.outgoing().verdict.complete(Verdict.failure(reason));
     } else if (isLatest) {
       // The view or the membership is most likely ending, and a copy sent now would fare no better.

@@ -1,5 +1,7 @@
 package harrow.bridge;
 
+import static harrow.client.HarrowException.PASSING;
+
 import harrow.client.Client;
 import harrow.client.Event;
 import harrow.client.HarrowException;

@@ -1,5 +1,7 @@
 package harrow.bridge;
 
+import static harrow.client.HarrowException.PASSING;
+
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -44,7 +46,7 @@ final class Rejoins {
   }
 
   void onLeft(String group, String reason) {
-    if (!Groups.PASSING.contains(reason)) {
+    if (!PASSING.contains(reason)) {
       used.remove(group);
       inherited.remove(group);
     }
@@ -65,7 +67,7 @@ final class Rejoins {
                   log.accept("not back in " + group + ": " + reason);
                   onLeft(group, reason);
                 }
-              } else if (!Groups.PASSING.contains(reason)) {
+              } else if (!PASSING.contains(reason)) {
                 cursors.follow(group);
                 join(group);
               }

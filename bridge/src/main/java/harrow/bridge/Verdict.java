@@ -1,5 +1,7 @@
 package harrow.bridge;
 
+import static harrow.client.HarrowException.PASSING;
+
 import io.netty.handler.codec.mqtt.MqttReasonCodes.PubAck;
 
 /** How a publication or a request ended. The reason is for people, and empty for success. */
@@ -12,9 +14,7 @@ record Verdict(PubAck code, String reason) {
   }
 
   static Verdict notJoined(String reason) {
-    return Groups.PASSING.contains(reason)
-        ? failure(reason)
-        : new Verdict(PubAck.NOT_AUTHORIZED, reason);
+    return PASSING.contains(reason) ? failure(reason) : new Verdict(PubAck.NOT_AUTHORIZED, reason);
   }
 
   /** Succeeds unless there are too many bytes. */

@@ -1,5 +1,8 @@
 package harrow.bridge;
 
+import static harrow.client.HarrowException.PASSING;
+
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,7 +18,12 @@ import java.util.concurrent.CompletableFuture;
 final class Wills {
   private static final long RETRY_MS = 5000;
 
+  /** How a refusal begins if the node, or the library, has had no room for the request. */
+  private static final String NO_ROOM = "too many ";
+
   private record Due(LastWill will, long atMs) {}
+
+  private record Release(LastWill will, boolean fire) {}
 
   private final Broker broker;
   private final Groups groups;
@@ -24,6 +32,11 @@ final class Wills {
   private final Map<String, LastWill> atNode = new HashMap<>();
 
   private final Map<String, Due> due = new LinkedHashMap<>();
+
+  /** By claim, those that the node has not taken yet. It bounds the claims. */
+  private final Map<String, Release> owed = new HashMap<>();
+
+  private final List<Release> toRepeat = new ArrayList<>();
   private int openReleases;
 
   Wills(Broker broker, Groups groups) {
@@ -48,6 +61,10 @@ final class Wills {
     if (broker.local().covers(will.publication().topic())) {
       return CompletableFuture.completedFuture(Verdict.SUCCESS);
     }
+    // The new claim ends the old one, and must not be hit by its release.
+    if (owed.remove(will.claim()) instanceof Release late && toRepeat.remove(late)) {
+      overtake(late);
+    }
     atNode.put(will.clientId(), will);
     return groups
         .claim(will.publication().group(), will.claim(), will.forNode())
@@ -56,7 +73,7 @@ final class Wills {
 
   /** A full disk must not lock every sensor out. */
   private Verdict unregistered(LastWill will, String why) {
-    if (Groups.PASSING.contains(why)) {
+    if (PASSING.contains(why)) {
       return Verdict.failure(why);
     }
     atNode.remove(will.clientId(), will);
@@ -133,13 +150,16 @@ final class Wills {
   }
 
   void tick() {
+    List<Release> refused = List.copyOf(toRepeat);
+    toRepeat.clear();
+    refused.forEach(this::ask);
     List.copyOf(due.keySet()).forEach(this::review);
   }
 
   /** Ends every delay, and returns whether the node has been told all that it needs. */
   boolean stop() {
     List.copyOf(due.keySet()).forEach(this::hasten);
-    return due.isEmpty() && openReleases == 0;
+    return due.isEmpty() && toRepeat.isEmpty() && openReleases == 0;
   }
 
   /** Returns whether the node had it. */
@@ -147,15 +167,37 @@ final class Wills {
     if (!atNode.remove(will.clientId(), will)) {
       return false;
     }
+    Release release = new Release(will, fire);
+    owed.put(will.claim(), release);
+    ask(release);
+    return true;
+  }
+
+  private void ask(Release release) {
     openReleases++;
     var _ =
         groups
-            .release(will.publication().group(), will.claim(), fire)
-            .thenAccept(refusal -> {
-              openReleases--;
-              refusal.ifPresent(
-                  why -> broker.log("the node still holds " + will.clientId() + "'s will: " + why));
-            });
-    return true;
+            .release(release.will.publication().group(), release.will.claim(), release.fire)
+            .thenAccept(refusal -> onAnswer(release, refusal));
+  }
+
+  private void onAnswer(Release release, Optional<String> refusal) {
+    openReleases--;
+    LastWill will = release.will;
+    if (!refusal.orElse("").startsWith(NO_ROOM)) {
+      owed.remove(will.claim(), release);
+      refusal.ifPresent(
+          why -> broker.log("the node still holds " + will.clientId() + "'s will: " + why));
+    } else if (release.equals(owed.get(will.claim()))) {
+      toRepeat.add(release);
+    } else {
+      overtake(release);
+    }
+  }
+
+  private void overtake(Release release) {
+    if (release.fire) {
+      var _ = broker.publish(release.will);
+    }
   }
 }

@@ -85,6 +85,7 @@ class Rig implements Groups {
   CompletableFuture<Optional<String>> claimed = CompletableFuture.completedFuture(Optional.empty());
   CompletableFuture<Boolean> pong = CompletableFuture.completedFuture(true);
   CompletableFuture<Boolean> diskAnswers = CompletableFuture.completedFuture(true);
+  boolean isCrowded;
   long nowMs;
   EmbeddedChannel channel;
 
@@ -314,6 +315,10 @@ class Rig implements Groups {
 
   @Override
   public CompletableFuture<Optional<String>> release(String group, String name, boolean fire) {
+    if (isCrowded) {
+      return CompletableFuture.completedFuture(
+          Optional.of("too many sends are open; wait for their outcomes"));
+    }
     requests.add(wills.remove(name) == null ? "unclaimed" : fire ? "fire" : "discard");
     return CompletableFuture.completedFuture(Optional.empty());
   }

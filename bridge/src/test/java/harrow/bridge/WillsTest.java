@@ -38,6 +38,34 @@ class WillsTest extends Rig {
     assertThat(requests).containsExactly("discard");
   }
 
+  @ParameterizedTest
+  @CsvSource({"e000, discard", "'', fire"})
+  void aReleaseThatFindsNoRoomIsMadeAgain(String farewell, String release) {
+    isCrowded = true;
+    say(WITH_WILL + farewell);
+    channel.close();
+    pass(1000);
+    assertThat(broker.wills().stop()).isFalse();
+
+    isCrowded = false;
+    pass(1000);
+    pass(1000);
+    assertThat(requests).containsExactly(release);
+  }
+
+  @Test
+  void butItSparesTheWillOfALaterConnection() {
+    isCrowded = true;
+    say(WITH_WILL);
+    channel.close();
+    connect(WITH_WILL + publish("g", "back"));
+    isCrowded = false;
+    pass(1000);
+
+    assertThat(requests).containsExactly("w", "back");
+    assertThat(wills).hasSize(1);
+  }
+
   @Test
   void itIsFiredAfterAllThatItsClientPublishedThoughThatGoesAgain() {
     say(WITH_WILL + publish("g", "1"));

@@ -27,6 +27,11 @@ public record KeptMessage(
     Optional<String> key,
     Optional<KeptFile> file,
     Payload payload) {
+  /** Returns whether it is late, or has expired on its way. */
+  public boolean mayBeStale() {
+    return late || expiresIn.isZero();
+  }
+
   KeptMessage expiringIn(Duration left) {
     return new KeptMessage(group, id, from, proved, sent, received, late, left, key, file, payload);
   }

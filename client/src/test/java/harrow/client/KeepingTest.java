@@ -3,7 +3,6 @@ package harrow.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import harrow.testing.OpenBug;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -186,15 +185,6 @@ class KeepingTest extends PlayedNode {
     } finally {
       System.setProperties(before);
     }
-  }
-
-  @Test
-  @OpenBug(id = "B666", failsWith = "Expecting empty")
-  void aStoredMessageIsNotToldOnceItsNodeTakesNoAcknowledgement() throws Exception {
-    client.keeping().listen("g", events::add);
-    node.shutdownInput();
-    say(message("kept", 1));
-    assertThat(told()).isEmpty();
   }
 
   @Test

@@ -50,10 +50,10 @@ final class Loop {
             (from, bytes) -> switchboard.protocol().receive(nowUs, from, bytes, bytes.length)));
   }
 
-  /** Runs until the node has left its groups. */
+  /** Runs until the node has left its groups, and has heard its consumers out. */
   void run() throws IOException {
     long nextUs = 0;
-    while (!switchboard.hasStopped()) {
+    while (!switchboard.hasStopped() || clients.awaitsAcks(clock.nowUs())) {
       nextUs = cycle(nextUs);
     }
   }

@@ -116,6 +116,43 @@ class ReadingIT extends AtAScriptedNode {
   }
 
   @Test
+  void aLineOfAnEarlierRunStaysReplacedWhenItChanges() throws Exception {
+    node.held =
+        "'id':'ana.1','from':'ana','proved':true,'expires_ms':3600000,'key':'ford','text':'open'";
+    node.receipts = "'stored':['ana'],'waiting':['ben'],";
+    node.tellFollower("logged", node.held);
+    phone.row("ford = open", "Still owed to ben");
+    killTheServer();
+    startTheServer(Duration.ZERO);
+    Await.until("the follow", node.follows::get, count -> count == 2);
+    phone.headline("All 3 devices in touch");
+    node.log("ana.2", "ana", "'key':'ford','text':'closed'");
+    phone.row("ford = closed");
+    node.receipts = "";
+
+    assertThat(phone.row("ford = open", "No longer kept")).contains("Replaced");
+    assertThat(phone.row("ford = closed")).doesNotContain("Replaced");
+  }
+
+  @Test
+  void aLineThatHasExpiredOnItsWayIsMarked() throws Exception {
+    Await.until("the follow", node.follows::get, count -> count == 1);
+    node.tellFollower("logged", "'id':'ben.1','from':'ben','expires_ms':0,'text':'cross now'");
+
+    assertThat(phone.row("cross now")).contains("LATE");
+  }
+
+  @Test
+  void aJoinThatAStoppingNodeRefusedIsMadeAgain() throws Exception {
+    killTheServer();
+    node.isStopping = true;
+    startTheServer(Duration.ZERO);
+
+    phone.headline("All 3 devices in touch");
+    assertThat(node.isStopping).isFalse();
+  }
+
+  @Test
   void aRevokedDevicesKeptLinesLoseTheirProofAndItsSuccessorsDoNot() throws Exception {
     node.log("ben.a.1", "ben", "'text':'east road'");
     node.log("ben.b.1", "ben", "'text':'west road'");

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.StandardProtocolFamily;
 import java.net.UnixDomainSocketAddress;
 import java.nio.channels.Channels;
@@ -14,7 +15,9 @@ import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Plays ana's node on a real socket, to reach cases that a real one seldom produces. */
@@ -37,6 +40,9 @@ final class ScriptedNode implements AutoCloseable {
    * The fields of every answer about receipts, each with its comma. Without any, it is not held.
    */
   volatile String receipts = "";
+
+  /** Whether it refuses the next join so. */
+  volatile boolean isStopping;
 
   private final ServerSocketChannel server = ServerSocketChannel.open(StandardProtocolFamily.UNIX);
   private SocketChannel client;
@@ -86,7 +92,15 @@ final class ScriptedNode implements AutoCloseable {
                       + "'phase':'open','view':'v%d','members':[%s],'missing':[%s],"
                       + "'missing_complete':%s}]}")
                   .formatted(revocations, view, members, missing, complete));
-      case "join" -> install(members, missing);
+      case "join" -> {
+        if (isStopping) {
+          isStopping = false;
+          // The page takes a node for up once it has had a status.
+          CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS).execute(this::refuseAsStopping);
+        } else {
+          install(members, missing);
+        }
+      }
       case "send", "upload" -> sends.add(request);
       case "follow" -> {
         following = request.get("ref");
@@ -111,6 +125,14 @@ final class ScriptedNode implements AutoCloseable {
         }
       }
       default -> {}
+    }
+  }
+
+  private void refuseAsStopping() {
+    try {
+      tell("error", "'reason':'the node is stopping'");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

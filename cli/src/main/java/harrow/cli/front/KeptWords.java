@@ -9,6 +9,7 @@ import harrow.client.Receipts;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -32,24 +33,33 @@ public final class KeptWords {
   /** Its key, its text and its file, on one line. */
   public static String body(KeptMessage message) {
     String key = message.key().map(name -> Words.plain(name) + " = ").orElse("");
-    String file =
-        message
-            .file()
-            .map(each ->
-                " [file %s, %s: harrow get %s %s]"
-                    .formatted(
-                        Words.plain(each.name()),
-                        size(each.bytes()),
-                        message.group(),
-                        message.id()))
-            .orElse("");
-    return key + Words.payload(message.payload()) + file;
+    return key + Words.payload(message.payload()) + file(message).map(" "::concat).orElse("");
+  }
+
+  private static Optional<String> file(KeptMessage message) {
+    return message
+        .file()
+        .map(each ->
+            "[file %s, %s: harrow get %s %s]"
+                .formatted(
+                    Words.plain(each.name()), size(each.bytes()), message.group(), message.id()));
+  }
+
+  /** What a person must be told of a message whose bare payload goes to a program. */
+  public static List<String> asides(KeptMessage message) {
+    List<String> lines = new ArrayList<>();
+    if (message.mayBeStale()) {
+      String what = message.expiresIn().isZero() ? "Expired" : "Late";
+      lines.add("%s: %s sent this at %s.".formatted(what, message.from(), time(message.sent())));
+    }
+    file(message).ifPresent(file -> lines.add("This is only the caption of " + file));
+    return lines;
   }
 
   /** A warning, and a space after it, for a message that may no longer be true. */
   public static String lateness(KeptMessage message) {
     boolean expired = message.expiresIn().isZero();
-    return message.late() || expired
+    return message.mayBeStale()
         ? Ink.WARN.on("(%s, sent %s)".formatted(expired ? "expired" : "late", time(message.sent())))
             + " "
         : "";

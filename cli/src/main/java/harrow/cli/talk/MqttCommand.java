@@ -115,20 +115,29 @@ public final class MqttCommand implements Callable<Integer> {
     try (Bridge bridge = open(address, access, topics, log)) {
       Runtime.getRuntime().addShutdownHook(new Thread(() -> finish(bridge, log), "termination"));
       started.complete(bridge);
-      if (!local.isEmpty()) {
-        bridge.listen();
+      try {
+        return serve(bridge, address, log);
+      } finally {
+        bridge.finish();
       }
-      Serving.awaitNode(() -> connect(bridge), log).listen();
-      bridge.join(groups);
-      log.println("MQTT is served on " + address.getHostString() + ":" + bridge.port());
-      if (!address.getAddress().isLoopbackAddress()) {
-        warnOfExposure(log);
-      }
-      log.println("harrow mqtt: cannot go on: " + bridge.awaitFailure());
-      return 1;
     } finally {
       log.drain();
     }
+  }
+
+  private int serve(Bridge bridge, InetSocketAddress address, Spool log)
+      throws IOException, InterruptedException {
+    if (!local.isEmpty()) {
+      bridge.listen();
+    }
+    Serving.awaitNode(() -> connect(bridge), log).listen();
+    bridge.join(groups);
+    log.println("MQTT is served on " + address.getHostString() + ":" + bridge.port());
+    if (!address.getAddress().isLoopbackAddress()) {
+      warnOfExposure(log);
+    }
+    log.println("harrow mqtt: cannot go on: " + bridge.awaitFailure());
+    return 1;
   }
 
   private Bridge connect(Bridge bridge) throws IOException {

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Gathers what a burst of events prints, so that it takes one write to standard output. */
 final class Printer {
@@ -19,6 +20,7 @@ final class Printer {
 
   private final ByteArrayOutputStream held = new ByteArrayOutputStream();
   private final FileChannel out = new FileOutputStream(FileDescriptor.out).getChannel();
+  private final AtomicLong writtenBytes = new AtomicLong();
   private boolean failed;
 
   void line(String text) {
@@ -47,6 +49,10 @@ final class Printer {
     }
   }
 
+  long writtenBytes() {
+    return writtenBytes.get();
+  }
+
   /** Whether all that was flushed has been written. */
   synchronized boolean isSound() {
     return !failed && !System.out.checkError();
@@ -64,7 +70,7 @@ final class Printer {
   private void write(ByteBuffer bytes) {
     try {
       while (bytes.hasRemaining()) {
-        out.write(bytes);
+        writtenBytes.addAndGet(out.write(bytes));
       }
     } catch (ClosedChannelException _) {
       failed = true;

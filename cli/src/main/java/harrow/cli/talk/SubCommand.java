@@ -16,6 +16,7 @@ import harrow.client.Repeats;
 import harrow.client.StoreEvent;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -44,6 +45,9 @@ import picocli.CommandLine.Parameters;
       "  harrow sub ops --json | jq -r 'select(.event == \"view\").members'"
     })
 public final class SubCommand implements Callable<Integer> {
+  /** If a reader takes longer over a line, the next run repeats those that it has yet to read. */
+  private static final Duration SLOWEST_READER = Duration.ofSeconds(10);
+
   @Parameters(arity = "1..*", paramLabel = "GROUP", description = "The groups to listen to.")
   private List<String> groups = List.of();
 
@@ -79,6 +83,7 @@ public final class SubCommand implements Callable<Integer> {
 
   private final boolean terminal = Ink.writesToTerminal();
   private final Printer printer = new Printer();
+  private final Uptake uptake = new Uptake(printer::writtenBytes);
   private final Repeats repeats = new Repeats();
   private final CompletableFuture<Void> done = new CompletableFuture<>();
 
@@ -100,11 +105,21 @@ public final class SubCommand implements Callable<Integer> {
         } else {
           follow(client, bookmark);
         }
-        ExitHook.install(client, groups, printer::abort);
+        ExitHook.install(
+            client,
+            groups,
+            () -> {
+              uptake.finish(Duration.ZERO);
+              printer.abort();
+            });
         for (var joined : groups.stream().map(client::join).toList()) {
           NodeOption.await(joined);
         }
-        NodeOption.await(done);
+        try {
+          NodeOption.await(done);
+        } finally {
+          uptake.finish(SLOWEST_READER);
+        }
       }
     }
     return 0;
@@ -161,7 +176,7 @@ public final class SubCommand implements Callable<Integer> {
 
   /** Runs the task once the event is written out. */
   private void showKept(KeptEvent event, Runnable shown) {
-    if (done.isDone()) {
+    if (done.isDone() || uptake.isEnding()) {
       return;
     }
     printer.flush();
@@ -178,7 +193,7 @@ public final class SubCommand implements Callable<Integer> {
     }
     printer.flush();
     if (printer.isSound()) {
-      shown.run();
+      uptake.then(shown);
     }
     endIfDone();
   }
@@ -247,9 +262,8 @@ public final class SubCommand implements Callable<Integer> {
   }
 
   private void print(KeptMessage message, KeptEvent event) {
-    if (message.late() && !json && !showsSenders()) {
-      System.err.println(
-          "Late: %s sent this at %s.".formatted(message.from(), KeptWords.time(message.sent())));
+    if (!json && !showsSenders()) {
+      KeptWords.asides(message).forEach(System.err::println);
     }
     print(
         message.group(),

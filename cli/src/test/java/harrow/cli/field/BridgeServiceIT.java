@@ -48,6 +48,31 @@ class BridgeServiceIT {
   }
 
   @Test
+  void aBridgeThatEndsByItselfSavesItsSessions(@TempDir Path dir) {
+    try (Field field = new Field(dir)) {
+      Laptop ana = field.ana;
+      ana.run("harrow ca init ca && harrow ca issue ca --groups ops,maps --out keys ana");
+      ana.startNode();
+      String command = "exec harrow mqtt --state sessions --group ops";
+      Job bridge = ana.start(command + " --group maps").shows("is served");
+      String subscribe = "mosquitto_sub -c -i pump -q 1 -t ops/x ";
+      ana.run(subscribe + "-E");
+      Job gauge =
+          ana.start(
+                  "n=1; while mosquitto_pub -q 1 -t ops/x -m \"<$n>\"; do echo \"<$n>\"; n=$((n+1)); done")
+              .shows("<3>");
+
+      var _ = ana.start("harrow leave maps --wait 0").exit();
+      assertThat(bridge.exit()).isOne();
+      var _ = gauge.exit();
+      ana.start(command).shows("is served");
+      ana.run("mosquitto_pub -q 1 -t ops/x -m end");
+
+      assertThat(ana.start(subscribe).shows("end").out()).startsWith(gauge.out());
+    }
+  }
+
+  @Test
   void localTopicsNeedNoNodeAndAKeptMessageOutlastsTheBridgeWithoutState(@TempDir Path dir) {
     try (Field field = new Field(dir)) {
       Laptop ana = field.ana;

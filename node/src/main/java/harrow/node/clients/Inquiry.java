@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 abstract class Inquiry<T> extends PageFeed<T> {
   final Session session;
   final String ref;
-  private boolean owed;
   private boolean ended;
 
   private Inquiry(StoreDesk desk, Session session, KeptRequest request) {
@@ -36,8 +35,7 @@ abstract class Inquiry<T> extends PageFeed<T> {
 
   /** Says whether the client is still waiting to hear what the disk holds. */
   void setOwed(boolean isOwed) {
-    session.owedAnswers += Boolean.compare(isOwed, owed);
-    owed = isOwed;
+    session.setAwaited(this, isOwed);
   }
 
   boolean isOver() {

@@ -31,8 +31,8 @@ public final class Session {
 
   boolean awaitsDisk;
 
-  /** Its inquiries that have yet to tell what the disk holds. */
-  int owedAnswers;
+  /** Its inquiries and watches that have yet to tell what the disk holds. */
+  private final Set<PageFeed<?>> awaited = new HashSet<>();
 
   Session(long id, Outlet outlet) {
     this.id = id;
@@ -44,9 +44,13 @@ public final class Session {
     return owedBytes > 0;
   }
 
-  /** Whether something that it has asked about kept messages is still being read. */
+  /** Whether something that it has asked of the store is still being read. */
   public boolean awaitsAnswers() {
-    return owedAnswers > 0;
+    return !awaited.isEmpty();
+  }
+
+  void setAwaited(PageFeed<?> feed, boolean isAwaited) {
+    var _ = isAwaited ? awaited.add(feed) : awaited.remove(feed);
   }
 
   /**

@@ -18,11 +18,13 @@ final class Watch extends PageFeed<Replica.Page> {
   Watch(StoreDesk desk, String group, Session session) {
     super(desk, group);
     this.session = session;
+    session.setAwaited(this, true);
     tell(Mark.SNAPSHOT_BEGIN);
   }
 
   void end() {
     ended = true;
+    session.setAwaited(this, false);
   }
 
   @Override
@@ -59,6 +61,7 @@ final class Watch extends PageFeed<Replica.Page> {
     } else if (isOwnMembership && page.caughtUp() && !caughtUp) {
       caughtUp = true;
       failed = false;
+      session.setAwaited(this, false);
       tell(Mark.CAUGHT_UP);
     }
     return false;
@@ -70,6 +73,7 @@ final class Watch extends PageFeed<Replica.Page> {
       tell(new StoreNotice.WatchFailed(reason));
     }
     failed = true;
+    session.setAwaited(this, false);
     caughtUp = false;
   }
 

@@ -73,7 +73,7 @@ public final class ClientSocket implements Closeable {
   public long reap(long nowUs) throws IOException {
     if (server.isOpen() && switchboard.hasStopped()) {
       close();
-      connections.forEach(Connection::finish);
+      connections.forEach(connection -> connection.finish(nowUs));
     }
     if (resumeAtUs <= nowUs) {
       resumeAtUs = Long.MAX_VALUE;
@@ -105,6 +105,11 @@ public final class ClientSocket implements Closeable {
     switchboard.stop(nowUs);
     connections.forEach(connection -> connection.giveGrace(nowUs));
     stopping = true;
+  }
+
+  /** Whether the store of a node that has left its groups is still needed. */
+  public boolean awaitsAcks(long nowUs) {
+    return connections.stream().anyMatch(connection -> connection.awaitsAcks(nowUs));
   }
 
   public boolean hasStopped() {

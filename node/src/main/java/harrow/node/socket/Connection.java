@@ -35,6 +35,9 @@ final class Connection implements Outlet, Lines.Sink {
   /** A backlog is handed over this long after the signal, which leaves time to write it out. */
   private static final long HANDOVER_US = 3_000_000;
 
+  /** For a consumer to finish the kept message that it has in hand when its node has stopped. */
+  private static final long LAST_ACK_US = 2_000_000;
+
   /** A client that is behind is looked at this often, so a much longer gap is the node's doing. */
   private static final long LOOK_US = 10_000;
 
@@ -77,6 +80,7 @@ final class Connection implements Outlet, Lines.Sink {
 
   private long stalledAtUs;
   private long graceEndsUs;
+  private long acksEndUs;
   private long handOverAtUs = Long.MAX_VALUE;
 
   Connection(
@@ -235,7 +239,8 @@ final class Connection implements Outlet, Lines.Sink {
   /**
    * The node has left its groups, so the connection ends when the client has all that is queued.
    */
-  void finish() {
+  void finish(long nowUs) {
+    acksEndUs = Math.min(nowUs + LAST_ACK_US, graceEndsUs);
     finishing = true;
     answerWaiting();
     owedBytes = outbox.bytes();
@@ -316,11 +321,16 @@ final class Connection implements Outlet, Lines.Sink {
             && !session.awaitsDisk());
   }
 
+  boolean awaitsAcks(long nowUs) {
+    return nowUs < acksEndUs && !inputEnded && session.owesAcks();
+  }
+
   /** Whether a stopped node owes it nothing more. A send may still be at the store's disk. */
   private boolean isServed(long nowUs) {
     return finishing
         && outbox.bytes() == 0
         && !isBehindDisk()
+        && !awaitsAcks(nowUs)
         && (!session.awaitsOutcomes() || nowUs >= graceEndsUs);
   }
 

@@ -91,6 +91,17 @@ class ClosingClientTest {
   }
 
   @Test
+  void soIsAWatch() throws IOException {
+    try (SocketChannel pipe = served.connect()) {
+      Served.say(pipe, JOIN + "\n{'op':'watch','group':'ops'}");
+      pipe.shutdownOutput();
+
+      assertThat(heard(pipe)).containsSubsequence("snapshot_end", "caught_up");
+      assertThat(pipe.read(ByteBuffer.allocate(1))).isEqualTo(-1);
+    }
+  }
+
+  @Test
   void anAckCountsAlthoughAWriteToItsClientHasFailedFirst() throws IOException {
     try (SocketChannel first = served.connect()) {
       Served.say(first, JOIN);
@@ -120,8 +131,39 @@ class ClosingClientTest {
     }
   }
 
+  @Test
+  void aStoppingNodeWaitsForTheAckOfWhatAConsumerHasInHand() throws IOException {
+    try (SocketChannel consumer = served.connect()) {
+      Served.say(consumer, "{'op':'join','group':'ops','consumer':'job'}");
+      assertThat(heard(consumer)).contains("halt");
+      served.clients.stop(nowUs);
+      run(100);
+      assertThat(served.clients.clients()).as("clients after a second").isOne();
+
+      Served.say(consumer, "{'op':'ack','group':'ops','id':'" + id + "'}");
+      run(30);
+      assertThat(served.clients.hasStopped()).isTrue();
+    }
+  }
+
+  @Test
+  void butNotForLong() throws IOException {
+    try (SocketChannel consumer = served.connect()) {
+      Served.say(consumer, "{'op':'join','group':'ops','consumer':'job'}");
+      assertThat(heard(consumer)).contains("halt");
+      served.clients.stop(nowUs);
+      run(220);
+
+      assertThat(served.clients.hasStopped()).isTrue();
+    }
+  }
+
   private void run() throws IOException {
-    for (int cycle = 0; cycle < 400; cycle++, nowUs += 10_000) {
+    run(400);
+  }
+
+  private void run(int cycles) throws IOException {
+    for (int cycle = 0; cycle < cycles; cycle++, nowUs += 10_000) {
       served.cycle(nowUs);
     }
   }

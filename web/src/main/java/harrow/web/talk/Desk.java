@@ -2,6 +2,7 @@ package harrow.web.talk;
 
 import harrow.client.Client;
 import harrow.client.Event;
+import harrow.client.HarrowException;
 import harrow.client.KeptEvent;
 import harrow.client.Repeats;
 import harrow.client.Status;
@@ -110,7 +111,12 @@ public final class Desk implements AutoCloseable {
                 (_, failure) -> {
                   if (failure != null) {
                     Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
-                    Phase next = state.health() == Health.DOWN ? Phase.OFFERED : Phase.CLOSED;
+                    Phase next =
+                        state.health() == Health.DOWN
+                                || HarrowException.PASSING.contains(
+                                    String.valueOf(cause.getMessage()))
+                            ? Phase.OFFERED
+                            : Phase.CLOSED;
                     room.presence.enter(next, String.valueOf(cause.getMessage()));
                     log.accept("could not join " + room.group + ": " + cause.getMessage());
                   }

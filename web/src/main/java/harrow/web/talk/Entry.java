@@ -40,7 +40,7 @@ final class Entry implements Item {
     Speech speech = Speech.of(message.payload());
     Entry line = line(message.group(), key, message.from(), message.proved(), speech);
     line.fields.put("kept", true).put("at", message.received().toEpochMilli());
-    if (message.late()) {
+    if (message.mayBeStale()) {
       line.fields.put("lateFrom", message.sent().toEpochMilli());
     }
     message.key().ifPresent(subject -> line.fields.put("subject", subject));

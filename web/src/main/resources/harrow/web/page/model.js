@@ -60,7 +60,7 @@ export class Room {
     const rival = this.byKey.get(this.#latest.get(topic(line)) ?? "");
     if (rival?.type === "line" && rival !== line) {
       // The server is told no line after its replacement.
-      const older = rival.run === line.run && rival.n > line.n ? line : rival;
+      const older = this.entries.lastIndexOf(rival) > this.entries.lastIndexOf(line) ? line : rival;
       older.replaced = true;
       older.version += " replaced";
     }

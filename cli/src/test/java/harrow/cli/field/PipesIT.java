@@ -1,0 +1,65 @@
+package harrow.cli.field;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.cli.field.Field.Laptop;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Kept messages on their way through {@code sub} into a pipe. */
+class PipesIT {
+  private static Field field;
+  private static Laptop ana;
+
+  @BeforeAll
+  static void keepNine(@TempDir Path directory) {
+    field = new Field(directory);
+    ana = field.ana;
+    ana.run("harrow ca init ca && harrow ca issue ca --groups ops,maps --out keys ana");
+    ana.startNode();
+    ana.sees(1);
+    ana.start("seq 9 | harrow pub ops --keep 1h").shows("line 9");
+  }
+
+  @AfterAll
+  static void close() {
+    field.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--consumer early", "--resume place"})
+  void whatAReaderHasLeftInThePipeComesAgain(String who) {
+    String sub = "harrow sub ops " + who;
+    ana.run(sub + " --count 9 | { read one; read two; sleep 3; }");
+
+    assertThat(firstOf(sub)).isEqualTo("3");
+  }
+
+  @Test
+  void whatIsReadOnlyAfterTheEndCountsAsHad() {
+    String sub = "harrow sub ops --consumer late";
+    ana.run(
+        "{ %s --count 2; touch end; } | { until [ -e end ]; do sleep 0.1; done; cat; }"
+            .formatted(sub));
+
+    assertThat(firstOf(sub)).isEqualTo("3");
+  }
+
+  @Test
+  void aFileIsNamedBesideItsCaption() {
+    ana.start("echo x > route.gpx; harrow pub maps --keep 1h --file route.gpx").shows("id ");
+
+    assertThat(ana.start("harrow sub maps --count 1 --raw").succeeds().err())
+        .contains("route.gpx", "harrow get maps ana.");
+  }
+
+  private static String firstOf(String sub) {
+    ana.start("harrow pub ops --keep 1h more").shows("id ");
+    return ana.start(sub + " --count 1").succeeds().out().strip();
+  }
+}
