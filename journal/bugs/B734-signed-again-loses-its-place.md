@@ -4,7 +4,9 @@
 
 **Cause.** Only the one that had lost to a tombstone was signed again.
 
-**Fix.** All of them [move with the clock](../emptied-authors.md), under their ids. That is still open if the first neighbour is slow too, which `OpenStoreBugsTest` shows.
+**Fix.** All of them [move with the clock](../emptied-authors.md), under their ids. They leave the disk only once every clock of the first view has been heard.
+
+That is still open if all of those are slow too, which `OpenStoreBugsTest` shows. The node must then hand its messages over, since it cannot know that it has ever sent others. Their times are signed, and a holder never takes a number of a feed twice. So the replacement can stand only under a new id. The other choice is to lose it.
 
 **Test.** `EmptiedAuthorTest.aMessageThatIsSignedAgainKeepsItsPlace` and `aMessageThatIsSignedAgainKeepsItsReceipts`.
 

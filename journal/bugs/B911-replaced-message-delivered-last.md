@@ -4,8 +4,16 @@
 
 **How it showed.** An urgent "cancel" overtook the "go" that it replaced, and `sub` ended on "go".
 
-**Cause.** A live copy is a message of its view, and nothing told a client which of two was the later.
+**Cause.** A view keeps only the order of one client's sends of one priority.
 
-**Fix.** Kept events have `order`, and the library tells no consumer or follower of a keyed message whose proved replacement it has told that one. At first any live copy counted, and a tester found that a follower behind a slow disk then got nothing of a steady flow. A socket program must compare, as it does with a value's stamp. To hold the replacement back at its sender would have served those programs too, but an urgent message must not wait for a bulk one.
+**Fix.** The sender's node saves the replacement at once. It sends it, or leaves it to the exchange, only when the earlier copies with its key have their places in the view or have ended (H3). It costs an urgent replacement the wait for a bulk one with its own key, and that client's later urgent sends wait too.
 
-**Test.** `KeepingTest.aKeyedMessageThatItsReplacementHasOvertakenIsNotTold`. `ConsumersTest.aSocketClientIsToldNoLiveMessageAfterItsReplacement` is expected to fail.
+| other option | verdict |
+| --- | --- |
+| Let clients compare `order` | The first fix. Every socket program had to know. |
+| Drop the overtaken copy at each receiver | `seq` would have a gap, and its sender's `stable` would be untrue. |
+| Hold the replacement before it is saved | A backlog of "go" could have "cancel" refused. |
+
+The library still compares `order`. It needs that for senders of earlier builds, and for a follower, which gets live copies and the disk's by two ways. At first any live copy counted there, and a follower behind a slow disk then got nothing of a steady flow.
+
+**Test.** `ConsumersTest.aSocketClientIsToldNoLiveMessageAfterItsReplacement` and `aLaterSendDoesNotOvertakeAReplacementThatWaits`. `KeepingTest.aKeyedMessageThatItsReplacementHasOvertakenIsNotTold`.

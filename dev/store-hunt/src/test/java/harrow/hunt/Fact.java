@@ -24,12 +24,16 @@ sealed interface Fact {
     STOPPING,
     STOPPED,
     KILLED,
+    /** It follows {@link #KILLED}, if the machine has lost its uptime too. */
+    REBOOTED,
     ATTACHED,
     DETACHED,
     /** Its disk is old, empty or damaged, so it may lack anything that it had. */
     DATA_LOST,
     /** Another device takes its name, which also loses its data. */
     REVOKED,
+    /** Its node is given the revocation that has just been signed. */
+    ANNOUNCES,
     DISK_FAILS,
     /** It follows {@link #DISK_FAILS}, if that is how. */
     DISK_HANGS,

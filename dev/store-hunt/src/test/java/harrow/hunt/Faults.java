@@ -61,6 +61,7 @@ final class Faults {
       case REBOOT -> {
         kill(step, machine);
         machine.forgetUptime();
+        machine.note(Change.REBOOTED);
       }
       case SET_CLOCK -> {
         machine.clockErrorUs = Plan.clockErrorUs(dice);
@@ -128,7 +129,10 @@ final class Faults {
     machines.stream()
         .filter(each -> each.programs.areAttached())
         .findFirst()
-        .ifPresent(each -> each.programs.sender.handle(revoke));
+        .ifPresent(each -> {
+          each.note(Change.ANNOUNCES);
+          each.programs.sender.handle(revoke);
+        });
   }
 
   private void whileStopped(Plan.Step step, Machine machine, Runnable work) {

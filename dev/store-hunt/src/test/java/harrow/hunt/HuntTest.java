@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class HuntTest {
   static LongStream seeds() {
     return LongStream.concat(
-        LongStream.rangeClosed(1, 16), LongStream.of(31, 209, 366, 442, 738, 1139));
+        LongStream.rangeClosed(1, 16), LongStream.of(31, 209, 366, 442, 738, 1139, 1866));
   }
 
   @ParameterizedTest(name = "seed {0}")

@@ -51,8 +51,9 @@ final class Judge {
         case Fact.Garbled _ -> findings.add(GARBLED.of("%s", entry));
         case Fact.Outcome(String label, Result result) -> {
           boolean fits =
-              result instanceof Result.Unknown
-                  || saved.contains(label) != (result instanceof Result.Refused);
+              result instanceof Result.Unknown unknown
+                  ? !unknown.proved()
+                  : saved.contains(label) != (result instanceof Result.Refused);
           if (results.putIfAbsent(label, result) != null || !fits) {
             findings.add(WRONG_ANSWER.of("%s", entry));
           }

@@ -63,6 +63,17 @@ class JudgeTest {
   }
 
   @Test
+  void exceptWhatItHasHadFromAnAuthorThatKnewOfIt() {
+    machine("bo", Change.DATA_LOST, Change.REVOKED);
+    machine("ana", Change.ANNOUNCES);
+    at("ana", new Fact.View("alone", Set.of("ana"), false));
+    deliver("m1");
+    expect();
+    at("bo", listed());
+    expect(Rule.VANISHED);
+  }
+
+  @Test
   void onlyAHungDiskMayHoldUpCaughtUp() {
     machine("cy", Change.STARTED, Change.ATTACHED);
     at("cy", new Fact.View("v", Set.of("bo", "cy"), true), listed());
@@ -151,6 +162,44 @@ class JudgeTest {
     expect();
     at("ana", new Fact.Gap(FOLLOWER, List.of("ana")));
     expect(Rule.FALSE_GAP);
+  }
+
+  @Test
+  void aMessageThatLeavesADeviceOutExplainsOneGap() {
+    start("cy", "cy");
+    deliver("m1");
+    at("cy", new Fact.Gap(FOLLOWER, List.of("ana")));
+    expect();
+    at("cy", new Fact.Gap(FOLLOWER, List.of("ana")));
+    expect(Rule.FALSE_GAP);
+  }
+
+  @Test
+  void andNoneAtAVisitor() {
+    machine("cy", Change.VISITS);
+    start("cy", "cy");
+    deliver("m1");
+    at("cy", new Fact.Gap(FOLLOWER, List.of("ana")));
+    expect(Rule.FALSE_GAP);
+  }
+
+  @Test
+  void norAtANewcomer() {
+    deliver("m1");
+    machine("bo", Change.REBOOTED, Change.STARTED);
+    start("cy", "cy");
+    at("cy", new Fact.Gap(FOLLOWER, List.of("ana")));
+    expect(Rule.FALSE_GAP);
+  }
+
+  @Test
+  void unlessAHolderWasOffWhenItCame() {
+    deliver("m1");
+    machine("bo", Change.REBOOTED);
+    start("cy", "cy");
+    machine("bo", Change.STARTED);
+    at("cy", new Fact.Gap(FOLLOWER, List.of("ana")));
+    expect();
   }
 
   @Test

@@ -24,6 +24,9 @@ final class Messages {
     /** The devices that it is surely for. There may be others. */
     final Set<String> recipients = new TreeSet<>();
 
+    /** Those of them that its author is sure to have known of. */
+    final Set<String> listed = new TreeSet<>();
+
     /** The devices whose consumers were told of it. */
     final Set<String> consumers = new TreeSet<>();
 
@@ -71,12 +74,6 @@ final class Messages {
 
     boolean isOwedTo(String device) {
       return recipients.contains(device) && inService.contains(device) && isWithinReach();
-    }
-
-    /** Whether that name was about when it was sent, and yet it may not be for that device. */
-    boolean mayLeaveOut(String device) {
-      return !recipients.contains(device)
-          && history.happened(Fact.Change.STARTED, device, saved == null ? history.end() : saved);
     }
 
     boolean mayBeLost() {
@@ -163,13 +160,39 @@ final class Messages {
         message.recipients.addAll(devicesOf.computeIfAbsent(view, this::presentDevicesIn));
       }
     }
-    // A replacement may be given some by a holder that has yet to hear of the revocation.
+    message.listed.addAll(message.recipients);
+    // A replacement may be given the lost device's by a holder that has yet to hear of the
+    // revocation.
     message.sightings.stream()
         .filter(it ->
             it.device().equals(message.author())
                 ? !history.isVoid(it)
-                : !history.happened(Fact.Change.REVOKED, it.device(), history.end()))
+                : !mayBeForLostDevice(message, it.device()))
         .forEach(it -> message.recipients.add(it.device()));
     message.recipients.removeIf(it -> history.happened(Fact.Change.VISITS, it, history.end()));
+  }
+
+  private boolean mayBeForLostDevice(Message message, String name) {
+    return history.all(Fact.Change.class).stream()
+        .filter(it -> it.fact() == Fact.Change.REVOKED && it.device().equals(name))
+        .anyMatch(it ->
+            !hadHeard(
+                message, history.entries().get(Math.min(it.number() + 1, history.end().number()))));
+  }
+
+  /**
+   * Whether its author had shared a view, since then, with the node that announced a revocation.
+   */
+  private boolean hadHeard(Message message, Entry<?> announced) {
+    return announced.fact() == Fact.Change.ANNOUNCES
+        && history.all(Fact.View.class).stream()
+            .filter(it ->
+                it.device().equals(message.author())
+                    && announced.isBefore(it)
+                    && it.isBefore(message.asked))
+            .anyMatch(it ->
+                it.fact().devices().contains(announced.device())
+                    && history.lasts(announced, it)
+                    && history.lasts(it, message.asked));
   }
 }

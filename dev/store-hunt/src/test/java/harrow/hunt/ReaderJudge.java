@@ -35,6 +35,7 @@ record ReaderJudge(History history, Messages messages, List<Finding> findings) {
     Map<String, Entry<?>> had = reader == Reader.FOLLOWER ? told : new HashMap<>();
     Map<String, Entry<?>> gaps = new HashMap<>();
     Map<String, Message> newest = new HashMap<>();
+    Omissions omissions = new Omissions(history);
     for (Entry<?> entry : history.entries()) {
       if (!entry.device().equals(device)) {
         continue;
@@ -60,7 +61,7 @@ record ReaderJudge(History history, Messages messages, List<Finding> findings) {
         case Fact.Gap it when it.reader() == reader -> {
           for (String author : it.authors()) {
             gaps.put(author, entry);
-            judgeGap(entry, author, had);
+            judgeGap(entry, author, had, omissions);
           }
         }
         default -> {}
@@ -160,11 +161,15 @@ record ReaderJudge(History history, Messages messages, List<Finding> findings) {
     return message.wasWith(device, device.equals(message.author()) ? until : view, until);
   }
 
-  private void judgeGap(Entry<?> gap, String author, Map<String, Entry<?>> had) {
-    if (messages.all().stream()
-        .filter(it -> it.author().equals(author) && it.asked.isBefore(gap))
-        .filter(it -> it.mayHaveExpired(gap) || it.mayBeLost() || it.mayLeaveOut(gap.device()))
-        .allMatch(it -> isRemembered(had.get(it.label()), gap))) {
+  private void judgeGap(
+      Entry<?> gap, String author, Map<String, Entry<?>> had, Omissions omissions) {
+    List<Message> lacking =
+        messages.all().stream()
+            .filter(it -> it.author().equals(author) && it.asked.isBefore(gap))
+            .filter(it -> !isRemembered(had.get(it.label()), gap))
+            .toList();
+    if (lacking.stream().noneMatch(it -> it.mayHaveExpired(gap) || it.mayBeLost())
+        && lacking.stream().noneMatch(it -> omissions.explains(it, gap))) {
       findings.add(FALSE_GAP.of("%s, which has missed nothing of %s", gap, author));
     }
   }

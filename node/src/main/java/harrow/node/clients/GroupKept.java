@@ -165,8 +165,10 @@ final class GroupKept {
         group,
         512 + message.payload().bytes().length,
         replica -> {
-          if (replica.kept().onLive(author, live, place)) {
-            message.dateMs().ifPresent(dateMs -> replica.kept().backdate(id, nowUs - dateMs * MS));
+          if (replica.kept().live().onLive(author, live, place)) {
+            message
+                .dateMs()
+                .ifPresent(dateMs -> replica.kept().live().backdate(id, nowUs - dateMs * MS));
           }
         })) {
       miss();
@@ -254,7 +256,7 @@ final class GroupKept {
   /** It must come before any piece of the exchange, which may bring those very messages. */
   void reportMissed() {
     if (missedLive && reached instanceof RecentlyLive.Place last) {
-      missedLive = !desk.jobs.offer(group, 0, replica -> replica.kept().onMissed(last));
+      missedLive = !desk.jobs.offer(group, 0, replica -> replica.kept().live().onMissed(last));
     }
   }
 

@@ -138,12 +138,12 @@ final class GroupStore {
           }
 
           @Override
-          public void onStored(LiveRecord record, Send rest) {
+          public Send onStored(LiveRecord record, Send rest) {
             acknowledge(session, put.send().ref(), record.record().stamp());
             live.add(rest.token());
             OptionalLong dateMs =
                 put.draft().expires() ? OptionalLong.of(desk.nowUs() / MS) : OptionalLong.empty();
-            desk.dispatch(session, group, rest.carrying(record.toPayload(), dateMs));
+            return rest.carrying(record.toPayload(), dateMs);
           }
 
           @Override
@@ -227,9 +227,10 @@ final class GroupStore {
     }
 
     @Override
-    public void onStored(Stamp stamp, Send send) {
+    public @Nullable Send onStored(Stamp stamp, Send send) {
       desk.sends.forget(send);
       acknowledge(client, ref, stamp);
+      return null;
     }
   }
 
@@ -253,16 +254,25 @@ final class GroupStore {
     onChanged();
   }
 
-  /** A value that is stored will leave this node, so its message is never said to be refused. */
   Event.Outcome onOutcome(Event.Outcome outcome) {
     Result result = outcome.result();
     if (live.isEmpty() || !live.remove(outcome.token()) || result instanceof Result.Stable) {
       return kept.sends.onOutcome(outcome);
     }
     desk.jobs.tell(group, Replica::announce);
-    return result instanceof Result.Refused
-        ? new Event.Outcome(group, outcome.token(), new Result.Unknown("", false))
-        : outcome;
+    return ofStored(outcome);
+  }
+
+  /** What is on the disk spreads anyway, so it is neither refused nor proved to reach nobody. */
+  static Event.Outcome ofStored(Event.Outcome outcome) {
+    Result result =
+        switch (outcome.result()) {
+          case Result.Refused _ -> new Result.Unknown("", false);
+          case Result.Unknown unknown ->
+              new Result.Unknown(unknown.view(), false, unknown.reason());
+          case Result other -> other;
+        };
+    return new Event.Outcome(outcome.group(), outcome.token(), result);
   }
 
   /** Ends all that belongs to clients which are no longer in the group. */
@@ -281,6 +291,7 @@ final class GroupStore {
       desk.open(group);
     }
     queue.startAll();
+    queue.drainAll();
     long nextUs = Math.min(queue.expire(nowUs), hungDisk.advance(nowUs, desk.isDiskOverdue()));
     if (nowUs < clocksDueUs && !queue.isEmpty()) {
       nextUs = Math.min(nextUs, clocksDueUs);

@@ -130,7 +130,8 @@ final class Inbox extends PageFeed<PostReader.Page<Cursor>> {
   /** During a change of view, a message of the old one may still be delivered live. */
   @Override
   List<Session> clients() {
-    boolean wanted = session.hearsKept(group) && isInUse();
+    boolean wanted =
+        session.hearsKept(group) && isInUse() && !desk.switchboard.awaitsMembership(session, group);
     return wanted && desk.openView(group) != null ? List.of(session) : List.of();
   }
 

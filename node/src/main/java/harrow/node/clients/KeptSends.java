@@ -42,11 +42,15 @@ final class KeptSends {
   /** Before a view's id, it ties only the live copy to that view, and promises no privacy. */
   private static final String LIVE = "live:";
 
+  /** A saved message whose live copy has yet to have its outcome. */
+  private record Saved(MessageId id, KeyOrder.Copy copy, Payload payload) {}
+
   private final StoreDesk desk;
   private final String group;
   private final GroupKept kept;
-  private final Map<Long, MessageId> byToken = new HashMap<>();
-  private final Map<MessageId, Payload> dispatched = new HashMap<>();
+  private final KeyOrder keyOrder = new KeyOrder();
+  private final Map<Long, Saved> byToken = new HashMap<>();
+  private final Map<MessageId, Saved> dispatched = new HashMap<>();
   private final Set<Session> uploaders = new HashSet<>();
 
   private long lookUs;
@@ -72,6 +76,7 @@ final class KeptSends {
       private Store.Ticket ticket = () -> true;
 
       private String author = "";
+      private KeyOrder.@Nullable Copy copy;
       private Readers readers = new Readers("", Belonging.UNKNOWN);
 
       /** What is on the disk can no longer be refused, so all that may refuse it comes first. */
@@ -131,26 +136,37 @@ final class KeptSends {
       }
 
       @Override
-      public void onStored(LivePost live, Send rest) {
+      public Send onStored(LivePost live, Send rest) {
         MessageId id = live.id(author);
         tell(session, request, new KeptNotice.Saved(id, live.post().sentUs()));
-        byToken.put(rest.token(), id);
-        Payload payload = live.toPayload();
-        dispatched.put(id, payload);
+        copy = copyOf(live);
+        Saved saved = new Saved(id, copy, live.toPayload());
+        keyOrder.onSaved(copy);
+        byToken.put(rest.token(), saved);
+        dispatched.put(id, saved);
         desk.sends.identify(rest, id.text());
 
         // Its life runs on wherever the live copy waits (H9).
         OptionalLong dateMs = OptionalLong.of(rest.dateMs().orElse(desk.nowUs() / MS));
-        desk.dispatch(session, group, rest.carrying(payload, dateMs).onlyFor(readers));
         if (manifest != null) {
           desk.jobs.tell(group, Replica::announce);
         }
+        return rest.carrying(saved.payload, dateMs).onlyFor(readers);
+      }
+
+      private KeyOrder.Copy copyOf(LivePost live) {
+        return new KeyOrder.Copy(
+            request.key(), new StoreQueue.Lane(session.id, asked.priority()), live.post().timeUs());
+      }
+
+      @Override
+      public boolean mayGoOut() {
+        return copy == null || keyOrder.mayGoOut(copy);
       }
 
       @Override
       public void onStoredLate(LivePost live) {
-        MessageId id = live.id(author);
-        desk.jobs.tell(group, replica -> replica.kept().onOutcome(id));
+        leaveToExchange(live.id(author), copyOf(live), false);
       }
 
       @Override
@@ -187,9 +203,10 @@ final class KeptSends {
       }
 
       @Override
-      public void onStored(Long bytes, Send send) {
+      public @Nullable Send onStored(Long bytes, Send send) {
         desk.sends.forget(send);
         tell(session, request, new KeptNotice.Uploaded(bytes));
+        return null;
       }
 
       @Override
@@ -235,28 +252,42 @@ final class KeptSends {
 
   /** Whether those are the very bytes that this node signed, so that they need no check. */
   boolean isOwn(MessageId id, Payload payload) {
-    return dispatched.remove(id) instanceof Payload own
-        && Arrays.equals(own.bytes(), payload.bytes());
+    if (!(dispatched.remove(id) instanceof Saved own)
+        || !Arrays.equals(own.payload.bytes(), payload.bytes())) {
+      return false;
+    }
+    settle(own);
+    return true;
   }
 
-  /** A message that is on the disk will leave this node, so it is never said to be refused. */
+  private void settle(Saved own) {
+    if (keyOrder.onSettled(own.copy)) {
+      desk.wake();
+    }
+  }
+
+  private void leaveToExchange(MessageId id, KeyOrder.Copy copy, boolean reachedAll) {
+    keyOrder.afterEarlier(
+        copy,
+        () ->
+            desk.jobs.tell(
+                group,
+                replica -> {
+                  replica.kept().live().onOutcome(id);
+                  if (!reachedAll) {
+                    replica.announce();
+                  }
+                }));
+  }
+
   Event.Outcome onOutcome(Event.Outcome outcome) {
-    if (byToken.isEmpty() || !(byToken.remove(outcome.token()) instanceof MessageId id)) {
+    if (byToken.isEmpty() || !(byToken.remove(outcome.token()) instanceof Saved own)) {
       return outcome;
     }
-    dispatched.remove(id);
-    Result result = outcome.result();
-    desk.jobs.tell(
-        group,
-        replica -> {
-          replica.kept().onOutcome(id);
-          if (!(result instanceof Result.Stable)) {
-            replica.announce();
-          }
-        });
-    return result instanceof Result.Refused
-        ? new Event.Outcome(group, outcome.token(), new Result.Unknown("", false))
-        : outcome;
+    dispatched.remove(own.id);
+    settle(own);
+    leaveToExchange(own.id, own.copy, outcome.result() instanceof Result.Stable);
+    return GroupStore.ofStored(outcome);
   }
 
   void abandon(Session session, String upload) {

@@ -10,9 +10,9 @@ import harrow.protocol.api.Result;
 import harrow.protocol.api.Send;
 import harrow.protocol.store.Replica;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -46,20 +46,30 @@ final class StoreQueue {
     /** Hands it to the store. */
     void start(Consumer<Store.Answer<T>> done);
 
-    /** It is on the disk in time. The send has what is left of its hold. */
-    void onStored(T value, Send send);
+    /** It is on the disk in time. Returns what is to go out live, if anything. */
+    @Nullable Send onStored(T value, Send send);
+
+    /** Until it does, that waits, and so do its client's later sends. */
+    default boolean mayGoOut() {
+      return true;
+    }
 
     /** Its client waits no longer. Returns whether it is sure to take no effect. */
     boolean abandon(boolean started);
   }
 
-  private record Lane(long client, Priority priority) {}
+  /** The sends that keep their order. */
+  record Lane(long client, Priority priority) {}
 
   private final class Entry {
     final Session session;
-    final Send send;
     final long heldUntilUs;
+    Send send;
     long expiresUs;
+
+    /** When the disk has had its time, by {@link WatchedStore#runningUs}. */
+    long diskDueUs;
+
     Runnable start = () -> {};
     @Nullable Write<?> write;
 
@@ -74,6 +84,10 @@ final class StoreQueue {
       return write == null ? null : write.obstacle();
     }
 
+    boolean mayGoOut() {
+      return write == null || write.mayGoOut();
+    }
+
     Send rest() {
       return send.withHoldMs(Math.max(0, (heldUntilUs - desk.nowUs()) / MS));
     }
@@ -81,13 +95,13 @@ final class StoreQueue {
 
   private final StoreDesk desk;
   private final String group;
-  private final Map<Lane, SequencedSet<Entry>> lanes = new HashMap<>();
+  private final Map<Lane, SequencedSet<Entry>> lanes = new LinkedHashMap<>();
 
   /** Each entry is in its lane, and in one of these three. */
   private final SequencedSet<Entry> unstarted = new LinkedHashSet<>();
 
   private final SequencedSet<Entry> atDisk = new LinkedHashSet<>();
-  private final SequencedSet<Entry> plainSends = new LinkedHashSet<>();
+  private final SequencedSet<Entry> outgoing = new LinkedHashSet<>();
   private long firstExpiryUs = NEVER;
 
   StoreQueue(StoreDesk desk, String group) {
@@ -108,7 +122,7 @@ final class StoreQueue {
     if (lanes.isEmpty() || !lanes.containsKey(laneOf(send))) {
       return false;
     }
-    enter(new Entry(session, send), plainSends);
+    enter(new Entry(session, send), outgoing);
     return true;
   }
 
@@ -148,6 +162,7 @@ final class StoreQueue {
       unstarted.remove(entry);
       atDisk.add(entry);
       entry.expiresUs = Math.max(entry.expiresUs, desk.nowUs() + LEAST_DISK_US);
+      entry.diskDueUs = desk.store.runningUs() + LEAST_DISK_US;
       entry.start.run();
     }
   }
@@ -160,9 +175,32 @@ final class StoreQueue {
       return;
     }
     answer.match(
-        value -> write.onStored(value, entry.rest()),
-        reason -> fail(entry, reason, answer.inDoubt()));
-    leaveLane(entry);
+        value -> onStored(entry, write.onStored(value, entry.send)),
+        reason -> {
+          fail(entry, reason, answer.inDoubt());
+          leaveLane(entry);
+        });
+  }
+
+  private void onStored(Entry entry, @Nullable Send live) {
+    if (live == null) {
+      leaveLane(entry);
+      return;
+    }
+    entry.send = live;
+    entry.expiresUs = entry.heldUntilUs;
+    outgoing.add(entry);
+    drain(laneOf(live));
+    if (outgoing.contains(entry)) {
+      firstExpiryUs = Math.min(firstExpiryUs, entry.expiresUs);
+    }
+  }
+
+  /** Lets out what has waited for {@link Write#mayGoOut}. */
+  void drainAll() {
+    if (!outgoing.isEmpty()) {
+      List.copyOf(lanes.keySet()).forEach(this::drain);
+    }
   }
 
   /** Answers what has waited for too long, and returns when more may have. */
@@ -170,11 +208,15 @@ final class StoreQueue {
     if (nowUs < firstExpiryUs) {
       return firstExpiryUs;
     }
+    for (Entry entry : atDisk) {
+      long leftUs = desk.store.hangs() ? 0 : entry.diskDueUs - desk.store.runningUs();
+      entry.expiresUs = leftUs > 0 ? Math.max(entry.expiresUs, nowUs + leftUs) : entry.expiresUs;
+    }
     Predicate<Entry> due = entry -> entry.expiresUs <= nowUs;
     String hangs = "hold_ms passed, and " + DISK_HANGS;
 
     // Sends go first, or giving up a put would let those behind it out after their time.
-    giveUp(plainSends, due, "hold_ms passed while an earlier request waited for the store");
+    giveUp(outgoing, due, "hold_ms passed while an earlier request waited for the store");
     giveUp(atDisk, due, hangs);
     giveUp(
         unstarted,
@@ -193,7 +235,7 @@ final class StoreQueue {
 
   /** Refuses what those clients have asked for, unless the disk has it already. */
   void dismiss(Predicate<Session> gone, String reason) {
-    giveUp(plainSends, entry -> gone.test(entry.session), reason);
+    giveUp(outgoing, entry -> gone.test(entry.session), reason);
     giveUp(unstarted, entry -> gone.test(entry.session), reason);
   }
 
@@ -205,11 +247,15 @@ final class StoreQueue {
       SequencedSet<Entry> stage, Predicate<Entry> which, Function<Entry, String> reason) {
     for (Entry entry : stage.stream().filter(which).toList()) {
       boolean started = atDisk.contains(entry);
+      boolean isSaved = outgoing.contains(entry);
       if (stage.remove(entry)) {
         if (started) {
           desk.countOverdue(1);
         }
-        fail(entry, reason.apply(entry), entry.write != null && !entry.write.abandon(started));
+        fail(
+            entry,
+            reason.apply(entry),
+            !isSaved && entry.write != null && !entry.write.abandon(started));
         leaveLane(entry);
       }
     }
@@ -222,10 +268,13 @@ final class StoreQueue {
   }
 
   private void leaveLane(Entry entry) {
-    Lane key = laneOf(entry.send);
+    Objects.requireNonNull(lanes.get(laneOf(entry.send))).remove(entry);
+    drain(laneOf(entry.send));
+  }
+
+  private void drain(Lane key) {
     SequencedSet<Entry> lane = Objects.requireNonNull(lanes.get(key));
-    lane.remove(entry);
-    while (!lane.isEmpty() && plainSends.remove(lane.getFirst())) {
+    while (!lane.isEmpty() && lane.getFirst().mayGoOut() && outgoing.remove(lane.getFirst())) {
       Entry next = lane.removeFirst();
       desk.dispatch(next.session, group, next.rest());
     }

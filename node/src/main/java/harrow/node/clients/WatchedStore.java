@@ -23,6 +23,8 @@ final class WatchedStore implements Store {
   private int openJobs;
   private int silentLooks;
   private long lookUs = NEVER;
+  private long lastUs;
+  private long runningUs;
 
   WatchedStore(Store store) {
     this.store = store;
@@ -63,7 +65,14 @@ final class WatchedStore implements Store {
     store.poll(outputs);
   }
 
+  /** A clock that leaves out the time for which the whole node stood still. */
+  long runningUs() {
+    return runningUs;
+  }
+
   void look(long nowUs) {
+    runningUs += Math.min(nowUs - lastUs, LOOK_US);
+    lastUs = nowUs;
     if (openJobs > 0 && !hangs() && (lookUs == NEVER || nowUs >= lookUs)) {
       silentLooks++;
       lookUs = hangs() ? NEVER : nowUs + LOOK_US;

@@ -220,11 +220,12 @@ final class Wills implements Outlet {
   /** Takes over the claims that an earlier run left on the disk. */
   void inherit(List<Long> ids) {
     Set<Long> earlier = new LinkedHashSet<>(ids);
+    lingerUntilUs = earlier.remove(Claims.UNHEARD) ? NEVER : lingerUntilUs;
     earlier.removeAll(endings.keySet());
     held().forEach(claim -> earlier.remove(claim.id));
     inherited = List.copyOf(earlier);
     aloneUntilUs = desk.nowUs() + AWAIT_COMPANY_US;
-    lookUs = desk.nowUs();
+    lookUs = inherited.isEmpty() ? NEVER : desk.nowUs();
   }
 
   /** Does nothing if it has ended already. */
@@ -323,12 +324,18 @@ final class Wills implements Outlet {
     }
     if (lingerUntilUs == NEVER && hasCompany) {
       lingerUntilUs = nowUs + LINGER_US;
+    } else if (lingerUntilUs != 0 && nowUs >= lingerUntilUs) {
+      lingerUntilUs = 0;
+      desk.jobs.tell(group, replica -> replica.claims().discard(Claims.UNHEARD));
     }
     if (nowUs >= rejoinUs) {
       rejoinUs = NEVER;
       joined = false;
     }
-    if (wills > 0 || !inherited.isEmpty() || (barred && !endings.isEmpty())) {
+    if (wills > 0
+        || (lingerUntilUs == NEVER && session == null)
+        || !inherited.isEmpty()
+        || (barred && !endings.isEmpty())) {
       join();
     } else if (session != null && endings.isEmpty() && nowUs >= lingerUntilUs) {
       desk.disconnect(session);
@@ -355,7 +362,12 @@ final class Wills implements Outlet {
 
   private void onConfirmed(Ending ending) {
     // One that is stored late goes out by the exchange alone, as does one that nobody heard.
-    lingerUntilUs = ending.keyed && (!hasCompany || ending.confirmed) ? NEVER : lingerUntilUs;
+    if (ending.keyed && (!hasCompany || ending.confirmed)) {
+      lingerUntilUs = NEVER;
+      if (ending.stored) {
+        desk.jobs.tell(group, Replica::onUnheardWill);
+      }
+    }
     ending.confirmed = true;
     if (ending.stored) {
       ending.fire = false;

@@ -21,10 +21,10 @@ import harrow.protocol.store.Had;
 import harrow.protocol.store.Kept;
 import harrow.protocol.store.PostReader;
 import harrow.protocol.store.Unread;
-import harrow.testing.OpenBug;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -33,6 +33,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A kept message counts as had only on its consumer's own word (H6). */
 class ConsumersTest {
@@ -291,16 +293,22 @@ class ConsumersTest {
     assertThat(hearer.await(Notice.Message.class).message().dateMs()).isPresent();
   }
 
-  @Test
-  @OpenBug(id = "B911", failsWith = "the last that is told")
-  void aSocketClientIsToldNoLiveMessageAfterItsReplacement() {
+  @ParameterizedTest
+  @ValueSource(ints = {30_000, 0})
+  void aSocketClientIsToldNoLiveMessageAfterItsReplacement(int itsHoldMs) {
     Client hearer = consumer("sub");
     for (Priority priority : List.of(Priority.BULK, Priority.URGENT)) {
       for (int i = 0; i < (priority == Priority.BULK ? 12 : 1); i++) {
         String text = priority == Priority.BULK ? "go ".repeat(20_000) : "cancel";
         var send =
             new Request.Send(
-                GROUP, "r", new Payload(text.getBytes(UTF_8), true), 30_000, 0, priority, "");
+                GROUP,
+                "r",
+                new Payload(text.getBytes(UTF_8), true),
+                priority == Priority.BULK ? 30_000 : itsHoldMs,
+                0,
+                priority,
+                "");
         ask(sender, new KeptRequest.Keep(send, 60, "convoy", null));
       }
       pair.runFor(MS);
@@ -310,6 +318,37 @@ class ConsumersTest {
     assertThat(textsOf(hearer).getLast().substring(0, 2))
         .as("the last that is told")
         .isEqualTo("ca");
+  }
+
+  @Test
+  void aLaterSendDoesNotOvertakeAReplacementThatWaits() {
+    Client hearer = consumer("sub");
+    var go =
+        new Request.Send(
+            GROUP, "go", new Payload(new byte[60_000], false), 30_000, 0, Priority.BULK, "");
+    ask(sender, new KeptRequest.Keep(go, 60, "convoy", null));
+    var cancel = new Request.Send(GROUP, "cancel", new Payload(new byte[1], false));
+    ask(sender, new KeptRequest.Keep(cancel, 60, "convoy", null));
+    sender.send("plain");
+    pair.runFor(SECOND);
+
+    assertThat(hearer.all(Notice.Message.class))
+        .map(each -> each.message().payload().bytes().length)
+        .hasSize(3)
+        .isSortedAccordingTo(Comparator.reverseOrder());
+  }
+
+  @Test
+  void aJoinThatFollowsALeaveAtOnceIsToldItsBacklogAfterTheLeave() {
+    keep(60, "first");
+    Client client = sender.ask(new Request.Join(GROUP, Optional.empty(), false, true, "sub", null));
+    pair.runFor(SECOND);
+    client.leave().ask(new Request.Join(GROUP, Optional.empty(), false, true, "sub", null));
+    Notice left = client.await(Notice.Left.class);
+    client.heard.subList(0, client.heard.indexOf(left)).clear();
+    pair.runFor(6 * SECOND);
+
+    assertThat(textsOf(client)).containsExactly("first");
   }
 
   private void keepSince(long ageMs, int keepS, String text) {

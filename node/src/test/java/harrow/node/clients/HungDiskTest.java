@@ -264,6 +264,20 @@ class HungDiskTest {
     }
   }
 
+  @Test
+  void aNodeThatWasPausedDoesNotBlameItsDisk() {
+    put("k", 1000);
+    pair.runFor(SECOND / 100);
+    pair.anaPaused = true;
+    pair.runFor(8 * SECOND);
+    pair.anaPaused = false;
+    pair.runFor(SECOND / 100);
+    hangs = false;
+    pair.runFor(SECOND);
+
+    assertThat(told()).contains("k stored").doesNotContain("watch failed");
+  }
+
   private void put(String key, long holdMs) {
     Draft draft = new Draft(key, text("v"), false, Draft.FOR_EVER);
     ask(new StoreRequest.Put(new Request.Send(GROUP, key, text("v"), holdMs, 0), draft, "", null));

@@ -93,8 +93,8 @@ class LeftOutTest {
       author.ask(keeping("amid", 3600, null));
       net.runFor(5 * MS);
     }
+    keep("amid");
     pass(15);
-
     assertThat(toldTo(reader)).containsOnly("amid");
   }
 

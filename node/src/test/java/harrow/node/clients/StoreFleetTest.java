@@ -12,6 +12,7 @@ import harrow.node.store.InlineStore.Fault;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Payload;
 import harrow.protocol.api.Priority;
+import harrow.protocol.api.Result;
 import harrow.protocol.store.Draft;
 import harrow.protocol.store.PostReader;
 import harrow.protocol.store.Will;
@@ -377,5 +378,18 @@ class StoreFleetTest {
         .ask(new Request.ForStore(new StoreRequest.Release(GROUP, "r", "truck", true)));
     pass(3);
     assertThat(clients.getLast().all(Notice.Message.class)).hasSize(messages);
+  }
+
+  @Test
+  void aKeptMessageIsNeverProvedToReachNobody() {
+    Client author = join(0, 1, 2).get(1);
+    keep(author, "first", DAY_S);
+    net.cutOff.add(nodes.get(0));
+    keep(author, "order", DAY_S);
+    pass(3);
+
+    assertThat(followed(2)).contains("order");
+    assertThat(author.all(Notice.Outcome.class).getLast().result())
+        .isInstanceOfSatisfying(Result.Unknown.class, it -> assertThat(it.proved()).isFalse());
   }
 }

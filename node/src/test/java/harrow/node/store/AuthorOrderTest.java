@@ -31,7 +31,7 @@ class AuthorOrderTest extends KeptCamp {
     camp.runFor(100 * SECOND);
     assertThat(told(cy)).isEmpty();
 
-    ana.tell(replica -> replica.kept().onOutcome(go.id("ana")));
+    ana.tell(replica -> replica.kept().live().onOutcome(go.id("ana")));
     camp.settle();
     assertThat(told(cy)).containsExactly("go", "cancel");
   }
@@ -92,7 +92,7 @@ class AuthorOrderTest extends KeptCamp {
     camp.settle();
     LivePost report = hold("report");
     skip(HOUR_S);
-    ana.tell(replica -> replica.kept().onOutcome(report.id("ana")));
+    ana.tell(replica -> replica.kept().live().onOutcome(report.id("ana")));
     camp.runFor(30 * SECOND);
     assertThat(told(cy)).containsExactly("gap [ana]");
   }

@@ -158,4 +158,26 @@ class EmptiedAuthorTest extends KeptCamp {
         .as("after its replacement")
         .isEqualTo(isFollowed ? List.of("wait") : List.of());
   }
+
+  @Test
+  void aMessageKeepsItsIdIfAnyClockInItsFirstViewIsRight() throws IOException {
+    deliver(ana, send(ana, "old", HOUR_S, "position"), bo);
+    empty(ana, -600 * SECOND);
+    camp.settle();
+    MessageId id = send(ana, "new", HOUR_S, "position").id("ana");
+    cy.wallErrorUs = ana.wallErrorUs;
+    cy.reboot();
+    meet(List.of(ana, bo, cy), List.of());
+    camp.loss = 1;
+    camp.link(ana, bo);
+    camp.runFor(camp.stepUs);
+    camp.loss = 0;
+    camp.link(ana, cy);
+    camp.settle();
+
+    assertThat(held(bo)).containsExactly("new");
+    assertThatCode(() -> tally(ana, id))
+        .as("the id that its sender was given")
+        .doesNotThrowAnyException();
+  }
 }

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** X6 and X7: members come to hold the same, at a cost that follows what differs. */
 class ExchangeTest {
@@ -372,5 +373,29 @@ class ExchangeTest {
   @Test
   void aWatcherThatIsAloneHearsOfNoHungDisk() {
     assertThat(camp.node("alone").page().failure()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0, 0.2})
+  void aJoinerIsCaughtUpOnlyWithWhatWasPutBeforeItHadEnteredTheView(double loss) {
+    Node far = camp.node("far");
+    Node middle = camp.node("middle");
+    Node near = camp.node("near");
+    Node joiner = camp.node("joiner");
+    camp.nextView();
+    joiner.kill();
+    camp.link(far, middle, near);
+    camp.runFor(SECOND);
+    // Its live message is still on its way.
+    far.tell(replica -> replica.put(Camp.draft("ford", "flooded"), 0));
+    joiner.start();
+    camp.loss = loss;
+    camp.link(near, joiner);
+    for (int step = 0; step < 5000 && !joiner.page().caughtUp(); step++) {
+      camp.runFor(camp.stepUs);
+    }
+
+    assertThat(joiner.page().caughtUp()).isTrue();
+    assertThat(joiner.values()).containsEntry("ford", "flooded");
   }
 }

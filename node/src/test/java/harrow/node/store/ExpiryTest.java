@@ -58,6 +58,17 @@ class ExpiryTest extends KeptCamp {
     assertThat(leftUs(bo)).isEqualTo((HOUR_S - 600) * SECOND);
   }
 
+  @Test
+  void aMessageThatComesWithLittleTimeLeftKeepsIt() {
+    var live = send(ana, "order", 2, "");
+    deliver(ana, live, bo);
+    bo.tell(replica -> replica.kept().live().backdate(live.id("ana"), 3 * SECOND / 2));
+    assertThat(leftUs(bo)).isEqualTo(SECOND / 2);
+
+    camp.runFor(SECOND);
+    assertThat(leftUs(bo)).isZero();
+  }
+
   private static long leftUs(Node node) {
     return ((PostReader.Message) after(node, null).entries().getLast()).leftUs();
   }

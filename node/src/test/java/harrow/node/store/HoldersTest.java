@@ -36,7 +36,10 @@ class HoldersTest extends KeptCamp {
   void theDeliveriesThatANodeRemembersHaveOneBoundForAllItsGroups() {
     LivePost first = send(ana, "first");
     bo.tell(replica ->
-        replica.kept().onLive(ana.identity.credential(), first, new RecentlyLive.Place(7, 1)));
+        replica
+            .kept()
+            .live()
+            .onLive(ana.identity.credential(), first, new RecentlyLive.Place(7, 1)));
     Node wide = camp.node(camp.ca.issue("wide", List.of("*"), camp.entropy), 0);
     for (String group : List.of(Camp.GROUP, "a", "b", "c", "d", "e", "f", "g")) {
       wide.replicas.transact(() -> {
@@ -46,6 +49,7 @@ class HoldersTest extends KeptCamp {
             bo.replicas
                 .of(group)
                 .kept()
+                .live()
                 .onLive(wide.identity.credential(), live, new RecentlyLive.Place(7, seq));
           }
         });

@@ -104,7 +104,7 @@ abstract class KeptCamp {
                 new Body(new Payload(text.getBytes(UTF_8), true), keepS, key, null),
                 Priority.NORMAL,
                 null);
-    replica.kept().onOutcome(live.id(node.identity.name()));
+    replica.kept().live().onOutcome(live.id(node.identity.name()));
     replica.announce();
     return live;
   }
@@ -123,7 +123,7 @@ abstract class KeptCamp {
   }
 
   static void deliver(Node from, LivePost live, Replica to) {
-    to.kept().onLive(from.identity.credential(), live, new RecentlyLive.Place(0, 0));
+    to.kept().live().onLive(from.identity.credential(), live, new RecentlyLive.Place(0, 0));
   }
 
   static Receipts.Tally tally(Node node, MessageId id) {

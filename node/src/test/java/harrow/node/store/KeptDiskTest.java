@@ -307,7 +307,10 @@ class KeptDiskTest extends KeptCamp {
     LivePost live = send(ana, "meanwhile");
     for (Node node : List.of(ana, bo)) {
       node.tell(replica ->
-          replica.kept().onLive(ana.identity.credential(), live, new RecentlyLive.Place(7, 1)));
+          replica
+              .kept()
+              .live()
+              .onLive(ana.identity.credential(), live, new RecentlyLive.Place(7, 1)));
     }
     Files.move(bo.home, bo.home.resolveSibling("damaged"));
     camp.runFor(30 * SECOND);
@@ -331,5 +334,21 @@ class KeptDiskTest extends KeptCamp {
         replica.onNeighbours(new Bulk.View(99, List.of()), List.copyOf(ana.links.keySet())));
     camp.settle();
     assertThat(held(cy)).isEqualTo(orders);
+  }
+
+  @Test
+  void anEmptiedDiskRefillsWhileAThirdDeviceIsAway() throws IOException {
+    send(ana, "mine");
+    send(bo, "yours");
+    camp.link(ana, bo);
+    camp.settle();
+    List.of(ana, cy).forEach(Node::kill);
+    Files.delete(ana.file());
+    ana.start();
+    meet(List.of(ana, bo), List.of());
+    camp.link(ana, bo);
+    camp.settle();
+
+    assertThat(told(ana)).containsExactlyInAnyOrder("mine", "yours");
   }
 }

@@ -102,7 +102,10 @@ class KeptExchangeTest extends KeptCamp {
   void theExchangeDoesNotOvertakeALiveMessage() {
     LivePost order = send(ana, "advance");
     bo.tell(replica ->
-        replica.kept().onLive(ana.identity.credential(), order, new RecentlyLive.Place(7, 1)));
+        replica
+            .kept()
+            .live()
+            .onLive(ana.identity.credential(), order, new RecentlyLive.Place(7, 1)));
     camp.link(bo, cy);
     camp.settle();
     assertThat(held(cy)).isEmpty();
@@ -225,6 +228,38 @@ class KeptExchangeTest extends KeptCamp {
   }
 
   @Test
+  void soItDoesIfItsAuthorIsInTheViewAndOutOfReach() {
+    deliver(ana, send(ana, "one"), bo);
+    send(ana, "two");
+    deliver(ana, send(ana, "three"), bo);
+    camp.link(bo, cy);
+    camp.settle();
+    skip(60);
+    camp.cut(bo, cy);
+    assertThat(told(cy)).as("while its author may yet answer").containsExactly("one");
+    assertThat(held(cy)).containsExactly("one", "three");
+    camp.link(ana, cy);
+    camp.settle();
+
+    assertThat(told(cy)).containsExactly("one", "two", "three");
+    assertThat(held(cy)).containsExactly("one", "two", "three");
+  }
+
+  @Test
+  void andTheWaitForSuchAnAuthorEndsWithTheView() {
+    deliver(ana, send(ana, "one"), bo);
+    send(ana, "two");
+    deliver(ana, send(ana, "three"), bo);
+    camp.link(bo, cy);
+    skip(60);
+    ana.kill();
+    meet(List.of(bo, cy), List.of());
+    camp.settle();
+
+    assertThat(told(cy)).containsExactly("one", "three");
+  }
+
+  @Test
   void aReplayIsNotTakenEvenAfterTheExpiry() {
     LivePost order = send(ana, "evacuate");
     deliver(ana, order, bo);
@@ -292,7 +327,7 @@ class KeptExchangeTest extends KeptCamp {
     MessageId id =
         ana.with(replica -> replica.kept().writer().send(caption, Priority.NORMAL, manifest))
             .id("ana");
-    ana.tell(replica -> replica.kept().onOutcome(id));
+    ana.tell(replica -> replica.kept().live().onOutcome(id));
     camp.link(bo, ana, cy);
     camp.settle();
 
@@ -320,7 +355,7 @@ class KeptExchangeTest extends KeptCamp {
                         Priority.NORMAL,
                         new PostWriter.Manifest(upload, "map", map.length, new byte[32])))
             .id("ana");
-    ana.tell(replica -> replica.kept().onOutcome(id));
+    ana.tell(replica -> replica.kept().live().onOutcome(id));
     camp.settle();
     camp.link(ana, cy);
     for (long endUs = camp.nowUs + 1300 * MS; camp.nowUs < endUs && cy.bytesIn < map.length / 2; ) {

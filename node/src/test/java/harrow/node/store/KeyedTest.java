@@ -183,6 +183,7 @@ class KeyedTest extends KeptCamp {
     ana.tell(replica ->
         replica
             .kept()
+            .live()
             .onOutcome(
                 replica
                     .kept()

@@ -51,7 +51,7 @@ class TurnsTest extends KeptCamp {
       Body caption = new Body(new Payload(new byte[0], true), HOUR_S, "", null);
       var manifest = new PostWriter.Manifest(upload, "file", bytes, new byte[32]);
       MessageId id = writer.send(caption, Priority.NORMAL, manifest).id("ana");
-      replica.kept().onOutcome(id);
+      replica.kept().live().onOutcome(id);
       return id;
     });
   }

@@ -363,8 +363,12 @@ final class AuthorOrder {
     PostStorage.Row row = message.row;
     rows.place(row.feed(), row.seq(), release(message.feed, row.timeUs(), row.unread()));
     if (row.dueUs() < records.nowUs() + READING_US / 50) {
+      long leftUs = HeldPost.of(message.feed, row).leftUs(records.nowUs());
       rows.rewrite(
-          row.feed(), row.seq(), records.nowUs() + READING_US, HeldPost.asOverdue(row.bytes()));
+          row.feed(),
+          row.seq(),
+          records.nowUs() + leftUs + READING_US,
+          HeldPost.asOverdue(row.bytes()));
     }
     dueUs = Math.min(dueUs, row.dueUs());
   }

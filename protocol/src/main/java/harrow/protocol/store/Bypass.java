@@ -15,7 +15,13 @@ import java.util.function.Predicate;
  * site, and that one to the first of the view, which joins the parts up again.
  */
 final class Bypass {
-  private Bypass() {}
+  private Set<String> last = Set.of();
+  private List<Object> lastTerms = List.of();
+
+  /** Those who belong or are present have changed. */
+  void forget() {
+    lastTerms = List.of();
+  }
 
   /**
    * The members that this node turns to.
@@ -24,8 +30,18 @@ final class Bypass {
    * @param guests those that have turned to this node
    * @param unsound the neighbours whose disks fail
    */
-  static Set<String> choose(
-      Posts posts, String self, String parent, Set<String> guests, Set<String> unsound) {
+  Set<String> choose(Posts posts, String parent, Set<String> guests, Set<String> unsound) {
+    List<Object> terms = List.of(parent, guests, unsound, posts.feeds.version());
+    if (!terms.equals(lastTerms)) {
+      lastTerms = terms;
+      last = chooseAfresh(posts, parent, guests, unsound);
+    }
+    return last;
+  }
+
+  private static Set<String> chooseAfresh(
+      Posts posts, String parent, Set<String> guests, Set<String> unsound) {
+    String self = posts.records.self().name();
     Entitlement entitlement = posts.feeds.entitlement;
     Map<String, Belonging.Present> present = entitlement.belonging().present();
     Set<String> chosen = new TreeSet<>();

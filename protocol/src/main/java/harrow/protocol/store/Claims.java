@@ -21,6 +21,9 @@ public final class Claims {
   /** A claim that is still held is renewed this often. */
   public static final long RENEWAL_US = LIFETIME_S * SECOND / 3;
 
+  /** The id of a note without a will, which says that one was put that no other member has. */
+  public static final long UNHEARD = 2;
+
   private static final int NOTE_KIND = NoteKinds.CLAIM;
 
   /**
@@ -73,7 +76,7 @@ public final class Claims {
     return records.shelf.notes(NOTE_KIND);
   }
 
-  /** Claims a name under an id that the caller has drawn at random. */
+  /** Claims a name under an odd id that the caller has drawn at random. */
   public Stamp claim(long id, String name, @Nullable Will will) {
     Held replaced = records.get(RecordKind.CLAIM, name);
     long timeUs = records.timeAfter(replaced);
@@ -82,6 +85,10 @@ public final class Claims {
     save(id, new Note(name, stamp, will, 0));
     announce.run();
     return stamp;
+  }
+
+  void noteUnheard() {
+    save(UNHEARD, new Note("", new Stamp(0, 0), null, 0));
   }
 
   /** Writes a claim again if its note is older, or gone as from a damaged or replaced file. */

@@ -29,9 +29,7 @@ record Clocks(long valuesUs, long postsUs, long wallUs) {
   }
 
   void writeRest(Writer out) {
-    if (differ()) {
-      out.id(postsUs).id(wallUs);
-    }
+    out.id(postsUs).id(wallUs);
   }
 
   static Clocks read(long valuesUs, Reader rest) {

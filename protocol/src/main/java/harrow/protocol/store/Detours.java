@@ -51,7 +51,8 @@ final class Detours {
       bypasses =
           partners.isEmpty()
               ? Set.of()
-              : kept.bypasses(view.parent(), namesOf(Partner::turnsToUs), unsound);
+              : kept.bypass.choose(
+                  kept.posts(), view.parent(), namesOf(Partner::turnsToUs), unsound);
     } catch (StorageFailure e) {
       // A full disk still has something to give. One that cannot be read must still say so.
       if (!failing) {

@@ -43,6 +43,7 @@ final class Exchange {
   private final List<Partner> partners = new ArrayList<>();
 
   private final Echo echo;
+  private final SecondEcho second;
 
   /**
    * What each is offered. A sum takes as long as the view is large, so it is kept for its terms.
@@ -65,6 +66,7 @@ final class Exchange {
     this.context = context;
     this.records = records;
     echo = new Echo(context.identity().name());
+    second = new SecondEcho(context.identity().name(), partners);
     detours = new Detours(context, records, partners);
   }
 
@@ -79,6 +81,7 @@ final class Exchange {
     }
     this.view = view;
     echo.onView(view);
+    second.onView(view);
     sums.clear();
     partials.clear();
     if (partners.removeIf(partner -> !neighbours.contains(partner.neighbour))) {
@@ -99,6 +102,7 @@ final class Exchange {
     partners.clear();
     view = NO_VIEW;
     echo.onLeft();
+    second.onLeft();
     sums.clear();
     partials.clear();
     detours.onLeft();
@@ -175,8 +179,12 @@ final class Exchange {
       }
     }
     detours.review(kept.get(), view, failing);
+    second.hearAskers();
     if (gathered != Gathered.RECORDS) {
-      gathered = higher(gathered, gatheredHere(false));
+      Gathered here = gatheredHere(false);
+      boolean isTooOld =
+          here == Gathered.RECORDS && !second.isDone(echo, sourcesOf(partners.stream()));
+      gathered = higher(gathered, isTooOld ? Gathered.CLOCKS : here);
     }
     for (Partner partner : partners) {
       nextUs = Math.min(nextUs, offer(partner, failing));
@@ -207,6 +215,10 @@ final class Exchange {
       } else if (!sum.equals(last.sum)) {
         partials.put(partner, new Partial(sum, records.nowUs() + PARTIAL_GAP_US));
       }
+    }
+    SecondEcho.Round round = second.sum(endsEcho ? Stream.empty() : others(partner));
+    if (second.isNews(round, partner, sum, waits)) {
+      nextUs = Math.min(nextUs, partner.propose(round));
     }
     return Math.min(
         nextUs,

@@ -195,6 +195,6 @@ final class FeedReply {
   }
 
   private long stepsLeft(HeldPost held) {
-    return Math.ceilDiv(held.row().dueUs() - nowUs, Reply.LIFE_STEP_US);
+    return Math.ceilDiv(held.leftUs(nowUs), Reply.LIFE_STEP_US);
   }
 }

@@ -12,7 +12,7 @@ import harrow.protocol.wire.Writer;
  *
  * @param receivedUs this node's wall clock when it came
  * @param late whether it came by the exchange, and not in its view
- * @param overdue whether it expired while it waited for its turn, and stays only to be read
+ * @param overdue whether its turn came so late that it stays beyond its expiry, only to be read
  */
 record HeldPost(
     Feed feed, Post post, long receivedUs, boolean late, boolean overdue, PostStorage.Row row) {
@@ -40,7 +40,7 @@ record HeldPost(
   }
 
   long leftUs(long nowUs) {
-    return overdue ? 0 : Math.max(0, row.dueUs() - nowUs);
+    return Math.max(0, row.dueUs() - (overdue ? AuthorOrder.READING_US : 0) - nowUs);
   }
 
   /** A time by which it had been sent. Only at its author, and within one boot, is it exact. */

@@ -18,6 +18,7 @@ import java.util.List;
  * @param detours whom to exchange with in its place
  * @param bypass whether the sender turns to the receiver to get around members that may not hold
  *     some kept messages (H5)
+ * @param second {@link SecondEcho.Round#NONE} if the last one stands
  */
 record Offer(
     long session,
@@ -27,7 +28,8 @@ record Offer(
     List<Long> fingerprints,
     boolean failing,
     List<String> detours,
-    boolean bypass) {
+    boolean bypass,
+    SecondEcho.Round second) {
   static final int MAX_DETOURS = 8;
   private static final int MAX_KINDS = 16;
 
@@ -38,6 +40,10 @@ record Offer(
     RECORDS
   }
 
+  boolean hasSecond() {
+    return !second.equals(SecondEcho.Round.NONE);
+  }
+
   @SuppressWarnings("EnumOrdinal")
   byte[] encode() {
     Writer out = new Writer(64).number(session).number(gathered.ordinal());
@@ -45,10 +51,16 @@ record Offer(
     out.id(clocks.valuesUs());
     out.list(fingerprints, (each, to) -> to.id(each));
     out.flag(failing).list(detours, (each, to) -> to.text(each)).flag(bypass);
-    if (!sources.hung().isEmpty() || clocks.differ()) {
+
+    if (!sources.hung().isEmpty() || clocks.differ() || hasSecond()) {
       out.blob(sources.hung().toByteArray());
     }
-    clocks.writeRest(out);
+    if (clocks.differ() || hasSecond()) {
+      clocks.writeRest(out);
+    }
+    if (hasSecond()) {
+      second.write(out, sources);
+    }
     return out.toBytes();
   }
 
@@ -72,6 +84,7 @@ record Offer(
         fingerprints,
         failing,
         detours,
-        bypass);
+        bypass,
+        in.remaining() > 0 ? SecondEcho.Round.read(in, sources) : SecondEcho.Round.NONE);
   }
 }

@@ -40,6 +40,7 @@ final class Partner {
   final Neighbour neighbour;
   final Pull pull;
   final Pull filePull;
+  final SecondEcho.Edge second = new SecondEcho.Edge();
   private final Kept kept;
 
   private final Replicas.Context context;
@@ -51,10 +52,12 @@ final class Partner {
   private long sentSerial;
   private long sentLeadUs;
   private long nextOfferUs;
+  private long nextRoundUs;
   private long repeatUs = NEVER;
   private long repeatGapUs;
   private boolean mayLackRecords;
   private boolean owesOffer;
+  private boolean owesRound;
 
   private @Nullable Offer heard;
   private long heardSerial;
@@ -70,6 +73,8 @@ final class Partner {
 
   /** The offer that the running pull began with. */
   private @Nullable Offer pulling;
+
+  private SecondEcho.Round pullingRound = SecondEcho.Round.NONE;
 
   /** Whether a pull has ended since this node last lost or missed records. */
   private boolean hasBeenPulled;
@@ -187,6 +192,7 @@ final class Partner {
   /** What it gave may not be on the disk. It counts again once the next pull has ended. */
   void forgetSources() {
     sources = Echo.Sources.NONE;
+    second.pulled = SecondEcho.Round.NONE;
   }
 
   void onPiece(Piece piece) {
@@ -197,12 +203,7 @@ final class Partner {
         hungUntilUs = records.nowUs() + HungDisk.LEASE_US;
       }
       case PARTED, TUNNEL, CLOCK -> {}
-      case RECEIPT -> {
-        if (isOfPresentSession(new Reader(piece.bytes()).number())
-            && piece.serial() == sentSerial) {
-          repeatUs = NEVER;
-        }
-      }
+      case RECEIPT -> onReceipt(piece.serial(), new Reader(piece.bytes()));
       case OFFER, DETOUR, OWED -> onOffer(piece.serial(), Offer.read(new Reader(piece.bytes())));
       case POLL -> kept.polls.onPoll(this, new Reader(piece.bytes()));
       case ANSWER -> kept.polls.onAnswer(piece.bytes());
@@ -213,11 +214,20 @@ final class Partner {
     }
   }
 
+  private void onReceipt(long serial, Reader in) {
+    if (isOfPresentSession(in.number()) && serial == sentSerial) {
+      repeatUs = NEVER;
+      second.isDeaf |= sent != null && sent.hasSecond() && in.remaining() == 0;
+    }
+  }
+
   /** A later session has forgotten all that an earlier one was told or asked. */
   private boolean isOfPresentSession(long theirs) {
     if (theirs > theirSession && theirSession != 0) {
       sent = null;
       abandonPull();
+      second.sent = SecondEcho.Round.NONE;
+      second.heard = SecondEcho.Round.NONE;
     }
     theirSession = Math.max(theirSession, theirs);
     return theirs == theirSession;
@@ -234,7 +244,8 @@ final class Partner {
     if (serial < heardSerial || !isOfPresentSession(offer.session())) {
       return;
     }
-    send(Topic.RECEIPT, serial, new Writer(8).number(session).toBytes());
+    Writer receipt = new Writer(8).number(session);
+    send(Topic.RECEIPT, serial, (offer.hasSecond() ? receipt.flag(true) : receipt).toBytes());
     if (serial == heardSerial) {
       return;
     }
@@ -242,6 +253,7 @@ final class Partner {
       abandonPull();
     }
     heard = offer;
+    second.heard = offer.hasSecond() ? offer.second() : second.heard;
     heardSerial = serial;
     owesComparison = true;
     owesFileComparison = true;
@@ -258,11 +270,9 @@ final class Partner {
 
   /** Answers the neighbour's asks if that is due, and returns when it will be. */
   long answer() {
-    if (heard == null
-        && responder.isAsked()
+    if (responder.isAsked()
         && !kept.outsiders.includes(neighbour)
-        && kept.posts().provisional.exist()) {
-      // Its offer is on the way, with its clock.
+        && kept.recovery.awaitsClocks()) {
       return NEVER;
     }
     return Math.min(answer(responder, Topic.REPLY), answer(fileResponder, Topic.FILE_REPLY));
@@ -292,6 +302,7 @@ final class Partner {
       }
       owesComparison = false;
       pulling = heard;
+      pullingRound = second.heard;
       pull.wasUnsettled = false;
       noteEndOfPull();
     }
@@ -340,11 +351,37 @@ final class Partner {
   }
 
   private void noteEndOfPull() {
-    hasBeenPulled |= pull.isDone() && pulling != null;
-    if (pull.isDone() && pulling != null && pulling.gathered() == Gathered.RECORDS) {
+    if (!pull.isDone() || pulling == null) {
+      return;
+    }
+    hasBeenPulled = true;
+    second.pulled = pullingRound;
+    if (pulling.gathered() == Gathered.RECORDS) {
       sources = pulling.sources();
       gathered = Gathered.RECORDS;
     }
+  }
+
+  /**
+   * Has the next offer carry that round, unless the last one was too recent. Returns when to try
+   * again.
+   */
+  long propose(SecondEcho.Round round) {
+    if (records.nowUs() < nextRoundUs) {
+      return nextRoundUs;
+    }
+    nextRoundUs = records.nowUs() + gapUs();
+    second.sent = round;
+    owesRound = true;
+    return NEVER;
+  }
+
+  private long gapUs() {
+    return switch (neighbour.way()) {
+      case NEAR -> NEAR_GAP_US;
+      case QUICK -> QUICK_GAP_US;
+      case SLOW, TUNNEL -> SLOW_GAP_US;
+    };
   }
 
   /**
@@ -363,6 +400,7 @@ final class Partner {
     long nowUs = records.nowUs();
     boolean news =
         sent == null
+            || owesRound
             || beyond.compareTo(sent.gathered()) > 0
             || (beyond == Gathered.RECORDS && !from.equals(sent.sources()))
             || topic != sentTopic
@@ -376,19 +414,23 @@ final class Partner {
       mayLackRecords = false;
     }
     if (news) {
+      boolean hasRound = owesRound || (sent != null && sent.hasSecond() && repeatUs != NEVER);
+      owesRound = false;
       sent =
           new Offer(
-              session, beyond, from, Clocks.of(records), ours.get(), failing, detours, bypass);
+              session,
+              beyond,
+              from,
+              Clocks.of(records),
+              ours.get(),
+              failing,
+              detours,
+              bypass,
+              hasRound ? second.sent : SecondEcho.Round.NONE);
       sentTopic = topic;
       sentLeadUs = records.clock.leadUs();
       sentSerial = context.serials().getAsLong();
-      nextOfferUs =
-          nowUs
-              + switch (neighbour.way()) {
-                case NEAR -> NEAR_GAP_US;
-                case QUICK -> QUICK_GAP_US;
-                case SLOW, TUNNEL -> SLOW_GAP_US;
-              };
+      nextOfferUs = nowUs + gapUs();
       repeatGapUs =
           neighbour.way().compareTo(Neighbour.Way.SLOW) >= 0 ? SLOW_GAP_US : FIRST_REPEAT_US;
     }

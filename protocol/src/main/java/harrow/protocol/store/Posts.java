@@ -167,7 +167,7 @@ final class Posts {
     if (find(feed, seq) instanceof HeldPost held) {
       long untilUs = Math.min(held.row().dueUs(), sinceUs + held.post().body().keepS() * SECOND);
       boolean isOver = untilUs < records.nowUs() + SECOND;
-      untilUs = isOver ? records.nowUs() + AuthorOrder.READING_US : untilUs;
+      untilUs = isOver ? Math.max(untilUs, records.nowUs()) + AuthorOrder.READING_US : untilUs;
       rows.rewrite(
           feed.key(),
           seq,

@@ -221,7 +221,8 @@ final class Pull {
       Feeds feeds = kept.posts().feeds;
       Range first = feeds.firstToAsk(range);
       long fromSeq = windows.getOrDefault(range.from(), 1L);
-      return feeds.queryFor(first, fromSeq, isFirst, kept.live.last()) instanceof Query listing
+      return feeds.queryFor(first, fromSeq, isFirst, kept.live().recent.last())
+              instanceof Query listing
           ? listing
           : comparison(first);
     }

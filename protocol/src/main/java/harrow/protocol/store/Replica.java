@@ -132,6 +132,13 @@ public final class Replica {
             || !claims.areCopied());
   }
 
+  /** A will was put alone. See {@link Claims#UNHEARD}. */
+  public void onUnheardWill() {
+    if (kept.hasFellows()) {
+      claims.noteUnheard();
+    }
+  }
+
   boolean awaitsExpiry() {
     return records.shelf.nextDueUs() != NEVER || !kept.posts().feeds.all().isEmpty();
   }

@@ -139,7 +139,7 @@ final class Reply {
               this,
               kept.posts(),
               asker,
-              isForOutsider ? Map.of() : kept.live.after(query.reached()));
+              isForOutsider ? Map.of() : kept.live().recent.after(query.reached()));
     }
     return feeds;
   }

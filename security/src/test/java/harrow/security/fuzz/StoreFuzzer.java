@@ -15,6 +15,7 @@ import harrow.protocol.kept.Body;
 import harrow.protocol.kept.Digest;
 import harrow.protocol.kept.LivePost;
 import harrow.protocol.kept.MessageId;
+import harrow.protocol.kept.Post;
 import harrow.protocol.store.Draft;
 import harrow.protocol.store.Limits;
 import harrow.protocol.store.LiveRecord;
@@ -32,7 +33,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -50,7 +50,7 @@ public final class StoreFuzzer {
   private static final Entropy ENTROPY = Entropy.seeded(1);
   private static final CertificateAuthority CA = CertificateAuthority.create(ENTROPY);
   private static final Set<Stamp> SIGNED = new HashSet<>();
-  private static final SequencedMap<MessageId, Digest> KEPT = new LinkedHashMap<>();
+  private static final SequencedMap<MessageId, Signed> KEPT = new LinkedHashMap<>();
   private static final Queue<Sent> IN_FLIGHT = new ArrayDeque<>();
   private static final List<Side> SIDES = List.of(new Side(0), new Side(1));
   private static long nowUs;
@@ -58,6 +58,8 @@ public final class StoreFuzzer {
   static {
     SIDES.forEach(Side::keepMessages);
   }
+
+  private record Signed(Credential author, Digest feed, Post post) {}
 
   private record Sent(int to, byte[] piece) {}
 
@@ -92,9 +94,13 @@ public final class StoreFuzzer {
         var file = i == 0 ? new PostWriter.Manifest(upload, "map", 100, new byte[32]) : null;
         tell(replica -> {
           LivePost live = replica.kept().writer().send(body, Priority.NORMAL, file);
-          replica.kept().onOutcome(live.id(identity.name()));
+          replica.kept().live().onOutcome(live.id(identity.name()));
           KEPT.put(
-              live.id(identity.name()), live.post().at(0, 0, Digest.NONE).linkForNext(Digest.NONE));
+              live.id(identity.name()),
+              new Signed(
+                  identity.credential(),
+                  live.header().id(GROUP, identity.credential()),
+                  live.post()));
         });
       }
       disk.keep();
@@ -145,9 +151,9 @@ public final class StoreFuzzer {
     SIDES.getFirst().tell(replica -> replica.kept().receipts().of(KEPT.firstEntry().getKey()));
     meet(1, new Choices(input));
     meet(2, new Choices(new byte[0]));
-    Map<MessageId, Digest> placed = new HashMap<>();
+
     for (Side side : SIDES) {
-      side.tell(replica -> checkMessages(replica.kept().reader(), placed));
+      side.tell(replica -> checkMessages(replica.kept().reader()));
       side.tell(replica -> {
         List<Replica.Value> values = replica.read(0, Long.MAX_VALUE).values();
         if (values.size() != SIGNED.size()
@@ -170,21 +176,17 @@ public final class StoreFuzzer {
   }
 
   /** The time that a message has left is not signed, so one may have expired. That is a gap. */
-  private static void checkMessages(PostReader reader, Map<MessageId, Digest> placed) {
+  private static void checkMessages(PostReader reader) {
     List<PostReader.Entry> held = reader.byTime(PostReader.Moment.START, Long.MAX_VALUE).entries();
     for (PostReader.Entry entry : held) {
       PostReader.Message message = (PostReader.Message) entry;
-      if (!message
-          .post()
-          .at(0, 0, Digest.NONE)
-          .linkForNext(Digest.NONE)
-          .equals(KEPT.get(message.id()))) {
+      Post post = message.post();
+      if (!(KEPT.get(message.id()) instanceof Signed(Credential author, Digest feed, Post first))
+          || !Arrays.equals(post.hash(feed), first.hash(feed))) {
         throw new AssertionError("a store holds a message that was not signed");
       }
-      // A false clock may make its author move it, and then both must hold what that one signed.
-      Digest whole = message.post().linkForNext(Digest.NONE);
-      if (!placed.computeIfAbsent(message.id(), _ -> whole).equals(whole)) {
-        throw new AssertionError("a message differs from its author's copy");
+      if (post.isSigned() && !post.isSignedBy(author, feed)) {
+        throw new AssertionError("a store holds a signature that is not the author's");
       }
     }
     if (held.size() != KEPT.size()

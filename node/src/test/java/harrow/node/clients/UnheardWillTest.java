@@ -1,0 +1,65 @@
+package harrow.node.clients;
+
+import static harrow.node.clients.Pair.GROUP;
+import static harrow.protocol.station.Agenda.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.crypto.Entropy;
+import harrow.node.clients.Pair.Client;
+import harrow.node.store.InlineStore;
+import harrow.protocol.api.Payload;
+import harrow.protocol.api.Priority;
+import harrow.protocol.store.Draft;
+import harrow.protocol.store.Will;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A will that was put alone takes its node back into the group until others have it (X9). */
+class UnheardWillTest {
+  private final Pair net = new Pair();
+  @TempDir private Path directory;
+  @AutoClose private InlineStore anasDisk;
+  @AutoClose private InlineStore cysDisk;
+
+  @Test
+  void itDoesSoAfterARestartToo() {
+    Switchboard cy = net.add("cy");
+    anasDisk = useStore(net.ana, "ana");
+    cysDisk = useStore(cy, "cy");
+    Client ana = net.join(net.ana);
+    Client truck = net.join(cy);
+    var will =
+        new Will(
+            new Draft("truck", new Payload(new byte[1], false), false, Draft.FOR_EVER),
+            Priority.NORMAL);
+    truck.ask(new Request.ForStore(new StoreRequest.Claim(GROUP, "c", "truck", will)));
+    pass(8);
+    net.cutOff.add(cy);
+    truck.awaitMembers(1);
+    truck.leave();
+    pass(1);
+    cysDisk.close();
+    cysDisk = useStore(net.restartLast("cy", true), "cy");
+    pass(8);
+    assertThat(anasDisk.replicas.of(GROUP).read(0, Long.MAX_VALUE).values()).hasSize(1);
+
+    pass(62);
+    assertThat(ana.await(Notice.View.class).view().members()).as("once it has spread").hasSize(1);
+    assertThat(cysDisk.replicas.of(GROUP).claims().ids()).isEmpty();
+  }
+
+  private InlineStore useStore(Switchboard node, String name) {
+    var identity = net.identities.get(name);
+    var disk = new InlineStore(directory.resolve(name), identity, () -> net.nowUs);
+    node.useStore(disk, identity.authority(), Entropy.seeded(1));
+    return disk;
+  }
+
+  private void pass(int seconds) {
+    for (int i = 0; i < seconds; i++) {
+      net.runFor(SECOND);
+    }
+  }
+}
