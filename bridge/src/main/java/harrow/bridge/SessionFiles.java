@@ -2,6 +2,7 @@ package harrow.bridge;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -68,10 +69,7 @@ final class SessionFiles implements AutoCloseable {
         try {
           sessions.add(
               SavedSession.decode(
-                  Files.readAllBytes(file),
-                  now,
-                  name -> readPayloads(name, file, payloads),
-                  shared));
+                  Checksums.read(file), now, name -> readPayloads(name, file, payloads), shared));
         } catch (IOException | IllegalArgumentException | IndexOutOfBoundsException e) {
           Path aside = Files.move(file, Path.of(file + ".unreadable"), ATOMIC_MOVE);
           log.accept("a session cannot be read, and is now " + aside + ": " + e.getMessage());
@@ -86,7 +84,7 @@ final class SessionFiles implements AutoCloseable {
     needs.put(session, name);
     List<byte[]> envelopes = read.get(name);
     if (envelopes == null) {
-      envelopes = SharedPayloads.decode(Files.readAllBytes(directory.resolve(name)));
+      envelopes = SharedPayloads.decode(Checksums.read(directory.resolve(name)));
       read.put(name, envelopes);
     }
     return envelopes;
@@ -135,7 +133,7 @@ final class SessionFiles implements AutoCloseable {
   Map<String, String> readCursors(Consumer<String> log) {
     Path file = directory.resolve(CURSORS);
     try {
-      return Files.exists(file) ? SavedCursors.decode(Files.readAllBytes(file)) : Map.of();
+      return Files.exists(file) ? SavedCursors.decode(Checksums.read(file)) : Map.of();
     } catch (IOException e) {
       log.accept(
           "sessions may have missed kept messages, since %s cannot be read: %s"
@@ -154,7 +152,9 @@ final class SessionFiles implements AutoCloseable {
   List<String> readRetained(Consumer<String> log) {
     Path file = directory.resolve(RETAINED);
     try {
-      return Files.exists(file) ? Files.readAllLines(file) : List.of();
+      return Files.exists(file)
+          ? new String(Checksums.read(file), UTF_8).lines().toList()
+          : List.of();
     } catch (IOException e) {
       log.accept("sessions may miss clearings, since %s cannot be read: %s".formatted(file, e));
       return List.of();
@@ -169,6 +169,7 @@ final class SessionFiles implements AutoCloseable {
   private void replace(Path file, byte[] bytes) throws IOException {
     Path draft = directory.resolve("draft");
     Files.write(draft, bytes, CREATE, TRUNCATE_EXISTING, WRITE);
+    Files.write(draft, Checksums.lineFor(bytes), APPEND);
     sync(draft);
     Files.move(draft, file, ATOMIC_MOVE);
   }

@@ -346,6 +346,22 @@ class AutosaveTest {
     assertThat(filesEndingIn(".json")).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({".json, \"qos\":1, \"qos\":2", "cursors, e-1, e-9"})
+  void aFileWithAChangedByteIsNotBelieved(String name, String sound, String damaged)
+      throws IOException {
+    rig.say(STORED + "8206 0001 000167 01" + "e000");
+    rig.broker.cursors().on(new KeptEvent.UpToDate("g", "e-1"));
+    stop();
+    Path file = filesEndingIn(name).getFirst();
+    Files.writeString(file, Files.readString(file).replace(sound, damaged));
+
+    start();
+
+    assertThat(rig.log).anyMatch(line -> line.contains(name) && line.contains("checksum"));
+    assertThat(rig.followed).doesNotContainValue("e-9");
+  }
+
   @Test
   void aDamagedFileIsNamedAndSetAside() throws IOException {
     rig.say(STORED);

@@ -8,13 +8,13 @@ import java.net.SocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 
 /**
  * Says whether a connection over loopback comes from a user who could open the node's socket. The
@@ -30,16 +30,44 @@ public final class LocalUsers {
 
   private record Groups(List<String> ids, long foundNanos) {}
 
-  private final Supplier<Optional<Path>> socket;
-  private final Map<Integer, Groups> groups = new HashMap<>();
-
-  public LocalUsers(Path socket) {
-    this(() -> Optional.of(socket));
+  /** A right that is needed to the socket's file, or to a directory above it. */
+  private record Gate(int right, int mode, int owner, int group) {
+    static Gate at(Path file, int right) throws IOException {
+      return new Gate(
+          right,
+          (int) Files.getAttribute(file, "unix:mode"),
+          (int) Files.getAttribute(file, "unix:uid"),
+          (int) Files.getAttribute(file, "unix:gid"));
+    }
   }
 
+  private final Map<Integer, Groups> groups = new HashMap<>();
+  private Optional<Path> socket = Optional.empty();
+  private List<Gate> gates = List.of();
+
   /** For a socket that is not known until its node has started. */
-  public LocalUsers(Supplier<Optional<Path>> socket) {
-    this.socket = socket;
+  public LocalUsers() {}
+
+  public LocalUsers(Path socket) {
+    judgeBy(socket);
+  }
+
+  public synchronized void judgeBy(Path found) {
+    socket = Optional.of(found);
+    look();
+  }
+
+  private void look() {
+    try {
+      Path real = socket.orElseThrow(IOException::new).toRealPath();
+      List<Gate> found = new ArrayList<>(List.of(Gate.at(real, WRITE)));
+      for (Path above = real.getParent(); above != null; above = above.getParent()) {
+        found.add(Gate.at(above, SEARCH));
+      }
+      gates = found;
+    } catch (IOException gone) {
+      // While its node is away, those that it last had still hold.
+    }
   }
 
   /** Takes the server's end of the connection, and the client's. In doubt, the answer is no. */
@@ -52,24 +80,18 @@ public final class LocalUsers {
     }
   }
 
-  boolean mayOpenSocket(int user) throws IOException {
-    // These two need no look at the socket, which is gone while its node restarts.
+  synchronized boolean mayOpenSocket(int user) throws IOException {
     if (user == ROOT || user == (int) Files.getAttribute(Path.of("/proc/self"), "unix:uid")) {
       return true;
     }
-    Path real = socket.get().orElseThrow(IOException::new).toRealPath();
-    boolean permitted = permits(real, user, WRITE);
-    for (Path above = real.getParent(); permitted && above != null; above = above.getParent()) {
-      permitted = permits(above, user, SEARCH);
+    look();
+    for (Gate gate : gates) {
+      int shift = user == gate.owner ? 6 : isInGroup(user, gate.group) ? 3 : 0;
+      if (((gate.mode >> shift) & gate.right) == 0) {
+        return false;
+      }
     }
-    return permitted;
-  }
-
-  private boolean permits(Path file, int user, int right) throws IOException {
-    int mode = (int) Files.getAttribute(file, "unix:mode");
-    boolean owns = user == (int) Files.getAttribute(file, "unix:uid");
-    int shift = owns ? 6 : isInGroup(user, (int) Files.getAttribute(file, "unix:gid")) ? 3 : 0;
-    return ((mode >> shift) & right) != 0;
+    return !gates.isEmpty();
   }
 
   private boolean isInGroup(int user, int group) throws IOException {

@@ -98,7 +98,7 @@ public final class MqttCommand implements Callable<Integer> {
   @Mixin private final TlsOptions tls = new TlsOptions();
   @Mixin private final NodeOption node = new NodeOption();
 
-  private volatile Optional<Path> reached = Optional.empty();
+  private final LocalUsers users = new LocalUsers();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -142,7 +142,7 @@ public final class MqttCommand implements Callable<Integer> {
 
   private Bridge connect(Bridge bridge) throws IOException {
     Path socket = node.socket();
-    reached = Optional.of(socket);
+    users.judgeBy(socket);
     bridge.connect(socket);
     return bridge;
   }
@@ -152,7 +152,6 @@ public final class MqttCommand implements Callable<Integer> {
     if (local.isEmpty()) {
       var _ = Serving.awaitNode(node::socket, log);
     }
-    LocalUsers users = new LocalUsers(() -> reached);
     boolean anyUser = anonymous || passwordFile != null;
     var settings =
         new Bridge.Settings(

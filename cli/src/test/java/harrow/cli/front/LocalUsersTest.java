@@ -54,6 +54,19 @@ class LocalUsersTest {
   }
 
   @Test
+  void whileItsNodeIsAwayTheSocketsLastRightsHold() throws IOException {
+    Path open = Files.createSymbolicLink(directory.resolve("open"), Path.of("/dev/null"));
+    Path shut = Files.createSymbolicLink(directory.resolve("shut"), Path.of("/etc/passwd"));
+    LocalUsers anybody = new LocalUsers(open);
+    LocalUsers root = new LocalUsers(shut);
+    Files.delete(open);
+    Files.delete(shut);
+
+    assertThat(anybody.mayOpenSocket(NOBODY)).isTrue();
+    assertThat(root.mayOpenSocket(NOBODY)).isFalse();
+  }
+
+  @Test
   void anotherUserNeedsTheRightToTheFileAndToTheWayThere() throws IOException {
     assertThat(new LocalUsers(Path.of("/dev/null")).mayOpenSocket(NOBODY)).isTrue();
     assertThat(new LocalUsers(Path.of("/etc/passwd")).mayOpenSocket(NOBODY)).isFalse();
