@@ -46,6 +46,7 @@ final class Database {
 
   private boolean exists;
   private long replacements;
+  private long checkedReplacements = -1;
   private long commitUs;
 
   /** The time that the last transaction has written, on the file's clock. */
@@ -93,6 +94,10 @@ final class Database {
     }
     try {
       var _ = epochUs();
+      if (exists && checkedReplacements != replacements) {
+        checkedReplacements = replacements;
+        new IndexCheck(this, sealer, warn).run();
+      }
     } catch (StorageFailure _) {
       // Whatever needs the file meets the same failure.
     }

@@ -186,6 +186,16 @@ class ClaimsTest {
     assertThat(mayFireAlone()).as("once rolled back").isFalse();
   }
 
+  @Test
+  void aNodeThatMaySignNothingStillDiscardsAWill() {
+    first.replicas.transact(
+        () -> first.replicas.revoke(Map.of("first", first.identity.credential().generation())));
+    first.tell(replica -> replica.claims().discard(ID));
+    first.reboot();
+
+    assertThat(first.replicas.claimsByGroup()).isEqualTo(Map.of(Camp.GROUP, List.of()));
+  }
+
   private boolean mayFireAlone() {
     var both = new Belonging(Map.of("first", 0, "second", 0), Set.of(), new TreeMap<>());
     first.tell(replica -> replica.kept().onBelonging(both));

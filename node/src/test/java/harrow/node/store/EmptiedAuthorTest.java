@@ -4,6 +4,8 @@ import static harrow.protocol.station.Agenda.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import harrow.crypto.Entropy;
+import harrow.node.store.Camp.Node;
 import harrow.protocol.api.Payload;
 import harrow.protocol.api.Priority;
 import harrow.protocol.kept.Body;
@@ -179,5 +181,30 @@ class EmptiedAuthorTest extends KeptCamp {
     assertThatCode(() -> tally(ana, id))
         .as("the id that its sender was given")
         .doesNotThrowAnyException();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMachineThatIsRestoredWithItsEarlierCredentialStillReplacesItsMessages(
+      boolean hasTombstone) {
+    Node restored = camp.node(camp.ca.issue("di", List.of(Camp.GROUP), Entropy.seeded(7)), 0);
+    restored.kill();
+    var _ = camp.ca.appoint(List.of("di"), List.of(Camp.GROUP), camp.entropy);
+    Node later = camp.node(camp.ca.issue("di", List.of(Camp.GROUP), Entropy.seeded(7)), 0);
+    meet(List.of(ana, bo, cy, later), List.of());
+    if (hasTombstone) {
+      send(later, "wait", 2 * HOUR_S, "order");
+    }
+    send(later, "go", HOUR_S, "order");
+    camp.link(later, ana, bo, cy);
+    camp.settle();
+    later.kill();
+    restored.start();
+    meet(List.of(ana, bo, cy, restored), List.of());
+    camp.link(restored, ana);
+    send(restored, "cancel", HOUR_S, "order");
+    camp.settle();
+
+    assertThat(held(bo)).containsExactly("cancel");
   }
 }

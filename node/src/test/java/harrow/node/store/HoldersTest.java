@@ -1,16 +1,24 @@
 package harrow.node.store;
 
+import static harrow.protocol.station.Agenda.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.node.store.Camp.Node;
+import harrow.protocol.api.Payload;
+import harrow.protocol.api.Priority;
+import harrow.protocol.kept.Body;
 import harrow.protocol.kept.LivePost;
 import harrow.protocol.kept.MessageId;
+import harrow.protocol.store.PostWriter;
 import harrow.protocol.store.RecentlyLive;
+import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Who counts as holding a kept message, and who is still owed it (H2, H7). */
 class HoldersTest extends KeptCamp {
+  private static final int POLL = 5;
+
   @Test
   void aDiskThatIsRevokedOrHasLeftIsNoOtherHolder() {
     MessageId id = send(ana, "order").id("ana");
@@ -89,5 +97,51 @@ class HoldersTest extends KeptCamp {
     assertThat(told(cy)).containsExactly("order");
     assertThat(tally(ana, id).waiting()).containsExactly("bo");
     assertThat(ana.summary.soleHolder()).isTrue();
+  }
+
+  @Test
+  void anAuthorLearnsUnaskedWhoHasItsFile() {
+    camp.link(ana, bo, cy);
+    MessageId id = sendFile();
+    camp.runFor(60 * SECOND);
+    camp.cut(ana, bo);
+
+    assertThat(tally(ana, id).stored()).containsExactly("ana", "bo", "cy");
+  }
+
+  @Test
+  void aReceiptThatItsDeviceHasTakenBackStaysSoAfterARestart() throws IOException {
+    camp.link(ana, bo);
+    MessageId id = sendFile();
+    camp.runFor(60 * SECOND);
+    assertThat(tally(ana, id).stored()).contains("bo");
+    empty(bo, 0);
+    ana.tell(replica -> replica.kept().onRestarted("bo"));
+    // Only polls get through, so it fetches nothing.
+    ana.tamper = piece -> piece[0] == POLL ? piece : new byte[0];
+    camp.link(ana, bo);
+    camp.runFor(60 * SECOND);
+    assertThat(tally(ana, id).waiting()).contains("bo");
+    ana.reboot();
+
+    assertThat(tally(ana, id).waiting()).as("after a restart").contains("bo");
+  }
+
+  private MessageId sendFile() {
+    return ana.with(replica -> {
+      var upload = new PostWriter.Upload(1, "map");
+      PostWriter writer = replica.kept().writer();
+      long bytes = writer.upload(upload, 0, new byte[40_000], HOUR_S);
+      MessageId id =
+          writer
+              .send(
+                  new Body(new Payload(new byte[1], false), HOUR_S, "", null),
+                  Priority.NORMAL,
+                  new PostWriter.Manifest(upload, "map", bytes, new byte[32]))
+              .id("ana");
+      replica.kept().live().onOutcome(id);
+      replica.announce();
+      return id;
+    });
   }
 }

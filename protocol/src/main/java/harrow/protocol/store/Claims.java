@@ -174,7 +174,10 @@ public final class Claims {
    * group voids that will if an old copy of this disk brings its note back.
    */
   public void discard(long id) {
-    if (note(id) instanceof Note note && note.will != null && !isSuperseded(note)) {
+    if (note(id) instanceof Note note
+        && note.will != null
+        && !isSuperseded(note)
+        && !records.authors.isRevoked(records.self())) {
       long timeUs = justAfter(note, records.get(RecordKind.CLAIM, note.name));
       long endUs = note.stamp.timeUs() + 1;
       records.merge(

@@ -39,8 +39,15 @@ final class Keys {
 
   /** A device that has taken over a name beats its predecessor, whatever times that one signs. */
   static boolean beats(Credential author, Post post, HeldPost other) {
-    int succession = Integer.compare(author.block(), other.feed().author.block());
+    int succession = succession(author, other.feed().author);
     return succession == 0 ? post.timeUs() > other.post().timeUs() : succession > 0;
+  }
+
+  /**
+   * Credentials with the same key are one device's, which a restore can take back to the earlier.
+   */
+  static int succession(Credential one, Credential other) {
+    return one.hasKeysOf(other) ? 0 : Integer.compare(one.block(), other.block());
   }
 
   static boolean isTombstone(Content content) {
@@ -53,7 +60,7 @@ final class Keys {
         && namesOf(feed.author, post)
             .anyMatch(name ->
                 tombstone(feed.author, name) instanceof Held tombstone
-                    && (tombstone.author().block() > feed.author.block()
+                    && (succession(tombstone.author(), feed.author) > 0
                         || tombstone.record().stamp().timeUs() > post.timeUs()));
   }
 
@@ -141,7 +148,7 @@ final class Keys {
   private @Nullable Held tombstone(Credential author, String name) {
     return records.peek(RecordKind.CLAIM, name) instanceof Held held
             && held.author().name().equals(author.name())
-            && held.author().block() >= author.block()
+            && succession(held.author(), author) >= 0
             && isTombstone(held.record().content())
         ? held
         : null;

@@ -248,7 +248,7 @@ final class Posts {
       if (!Keys.beats(feed.author, post, other)) {
         return false;
       }
-      if (its.mayBeReissued() && its.author.block() == feed.author.block()) {
+      if (its.mayBeReissued() && Keys.succession(its.author, feed.author) == 0) {
         // This node sent it later, from a disk that had lost the other, and stamped it too low.
         outdone.put(post.body().key(), other);
         return false;

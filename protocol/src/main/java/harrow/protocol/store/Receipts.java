@@ -167,7 +167,7 @@ public final class Receipts {
         && entitlement.belonging().credentialOf(receipt.device()) instanceof Credential device
         && receipt.isSignedBy(device, id)) {
       if (feed.doubted.remove(device.name())) {
-        signed.of(feed).remove(device.name());
+        signed.remove(feed, device.name());
       }
       if (signed.add(feed, device.name(), device.generation(), receipt.stored())) {
         if (entitlement.belonging().generations().containsKey(device.name())) {
@@ -176,6 +176,10 @@ public final class Receipts {
         posts.feeds.touch(feed);
         if (schedules.get(feed) instanceof Schedule schedule) {
           schedule.gapUs = Math.min(schedule.gapUs, feed.isFile() ? FIRST_GAP_US : HANDOVER_US);
+          if (feed.isFile() && !schedule.wanted.isEmpty()) {
+            // It is still on its way to that device, and perhaps through it to others.
+            schedule.wantedUntilUs = posts.records.nowUs() + INTEREST_US;
+          }
         }
       }
       if (receipt.lowestCovered() <= askedSeq) {
@@ -225,12 +229,16 @@ public final class Receipts {
     long nowUs = posts.records.nowUs();
     if (nowUs >= unaskedUs) {
       unaskedUs = NEVER;
-      unpolled.forEach(feed -> want(feed, feed.had.last(), feed.had.last(), FIRST_GAP_US));
+      unpolled.forEach(feed ->
+          want(feed, feed.had.last(), feed.had.last(), feed.isFile() ? INTEREST_US : FIRST_GAP_US));
       unpolled.clear();
     }
     for (Feed feed : posts.feeds.of(self)) {
       if (isUnshared(feed) && !schedules.containsKey(feed)) {
         schedules.computeIfAbsent(feed, _ -> new Schedule()).dueUs = nowUs + HANDOVER_US;
+        if (feed.isFile()) {
+          onSent(feed);
+        }
       }
     }
     schedules

@@ -54,6 +54,12 @@ final class StoredReceipts {
     return true;
   }
 
+  void remove(Feed feed, String device) {
+    if (of(feed).remove(device) != null) {
+      changed.add(feed);
+    }
+  }
+
   private Map<String, Signed> read(Feed feed) {
     Map<String, Signed> byDevice = new HashMap<>();
     if (shelf.note(NoteKinds.RECEIPTS, feed.key()) instanceof byte[] note) {
