@@ -1,11 +1,12 @@
-# B703: SIGTERM takes over 5 s on a slow disk (open)
+# B703: SIGTERM takes over 5 s on a slow disk
+
+**Found by** the tester of the operator's tools, a model.
 
 **How it showed.** Each sync took 2 s, and the node had just heard of a revocation. It exited after 7.9 s.
 
-**Cause.** `StateDirectory.close` waits for its writes. `Termination` gives up at 8 s, with status 143.
+**Cause.** `StateDirectory` waited for its disk without a bound: at a stop, and for the answer to `revoke` or `resign`.
 
-**Why it is open.** A node that stopped in time could forget the revocation.
+**Fix.** Those waits end 4 s after the signal, and otherwise after 30 s, with the answer that the disk could not save it. Revocations that are not synced by then are written to a file of their own without a sync, which the next start reads.
+*Cost:* only peers can restore those after a power cut. A process that the kernel itself holds in a sync still cannot end.
 
-**Test.** `ScarcityIT.andStopsInTime`, which is expected to fail.
-
-**Found by** the tester of the operator's tools, a model.
+**Test.** `ScarcityIT.andStopsInTime`.

@@ -2,6 +2,7 @@ package harrow.cli;
 
 import harrow.cli.ca.CaCommand;
 import harrow.cli.demo.DemoCommand;
+import harrow.cli.front.Watchdog;
 import harrow.cli.inspect.NetcheckCommand;
 import harrow.cli.inspect.StatusCommand;
 import harrow.cli.lab.LabCommand;
@@ -66,6 +67,7 @@ public final class Main {
       NodeClasses.loadAll();
     }
     StandardOutput output = StandardOutput.install();
+    Watchdog.allow();
     int status = commandLine(args).execute(args);
     Optional<String> failure = output.failure();
     failure.ifPresent(reason -> System.err.println("harrow: cannot write the output: " + reason));

@@ -6,8 +6,10 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.BindException;
+import java.net.StandardProtocolFamily;
 import java.net.UnixDomainSocketAddress;
 import java.nio.channels.Channels;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -51,7 +53,8 @@ final class Connection implements AutoCloseable {
 
   static Connection open(Path socket, LongSupplier clock) throws IOException {
     long dialledMs = clock.getAsLong();
-    Connection connection = new Connection(dial(socket), clock);
+    NodeSocket.requireTrusted(socket);
+    Connection connection = new Connection(SocketChannel.open(StandardProtocolFamily.UNIX), clock);
     CompletableFuture<Void> greeted = new CompletableFuture<>();
     var _ =
         greeted
@@ -62,19 +65,32 @@ final class Connection implements AutoCloseable {
               }
             });
     try {
+      connection.dial(socket);
+    } catch (IOException e) {
+      greeted.completeExceptionally(e);
+      throw e;
+    }
+    try {
       connection.greet(dialledMs);
       greeted.complete(null);
       return connection;
     } catch (IOException e) {
       greeted.completeExceptionally(e);
-      throw new IOException("no greeting from " + socket + ": is a Harrow node running there?", e);
+      throw noGreeting(socket, e);
     }
   }
 
-  private static SocketChannel dial(Path socket) throws IOException {
-    NodeSocket.requireTrusted(socket);
+  private static IOException noGreeting(Path socket, IOException cause) {
+    return new IOException(
+        "no greeting from " + socket + ": is a Harrow node running there?", cause);
+  }
+
+  /** It waits while the queue of a frozen node's socket is full, until the connection is closed. */
+  private void dial(Path socket) throws IOException {
     try {
-      return SocketChannel.open(UnixDomainSocketAddress.of(socket));
+      channel.connect(UnixDomainSocketAddress.of(socket));
+    } catch (ClosedChannelException e) {
+      throw noGreeting(socket, e);
     } catch (IOException e) {
       throw new IOException(
           denied(e)

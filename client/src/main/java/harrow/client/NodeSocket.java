@@ -2,6 +2,7 @@ package harrow.client;
 
 import java.io.IOException;
 import java.net.ConnectException;
+import java.net.StandardProtocolFamily;
 import java.net.UnixDomainSocketAddress;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
@@ -84,7 +85,10 @@ public final class NodeSocket {
   }
 
   private static boolean inUse(Path place) {
-    try (var _ = SocketChannel.open(UnixDomainSocketAddress.of(place))) {
+    try (SocketChannel probe = SocketChannel.open(StandardProtocolFamily.UNIX)) {
+      // The queue of a frozen node's socket may be full.
+      probe.configureBlocking(false);
+      probe.connect(UnixDomainSocketAddress.of(place));
       return true;
     } catch (ConnectException leftByCrash) {
       return false;

@@ -115,7 +115,10 @@ public final class Node {
         Loop loop = new Loop(selector, udp, clients, switchboard, clock);
         running.complete(loop);
         try (Closeable metrics = metrics(settings, loop, switchboard, clients, udp)) {
-          termination.onSignal(() -> loop.submit(clients::stop));
+          termination.onSignal(() -> {
+            loop.submit(clients::stop);
+            state.hurry();
+          });
           log.info(
               ("ready node=" + settings.identity().name())
                   + (" listen=" + settings.listen())

@@ -1,6 +1,7 @@
 package harrow.cli.ca;
 
 import harrow.cli.front.NodeOption;
+import harrow.cli.front.Watchdog;
 import harrow.client.Client;
 import harrow.client.Event;
 import harrow.client.Status;
@@ -9,6 +10,7 @@ import harrow.crypto.Revocation;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -91,6 +93,7 @@ final class AnnounceCommand implements Callable<Integer> {
   static Answer announce(Path socket, List<Path> files, PrintWriter say)
       throws IOException, InterruptedException {
     AtomicReference<@Nullable String> objection = new AtomicReference<>();
+    Watchdog.watch(socket, Duration.ZERO);
     try (Client client =
             NodeOption.connect(
                 socket,

@@ -6,6 +6,7 @@ import harrow.client.NodeSocket;
 import harrow.client.Subscription;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -38,7 +39,15 @@ public final class NodeOption {
     return places;
   }
 
+  /** For a command that should end, even if the node freezes. */
   public Client connect(Consumer<Event> listener) throws IOException, InterruptedException {
+    Path found = socket();
+    Watchdog.watch(found, Duration.ZERO);
+    return connect(found, listener);
+  }
+
+  /** For one that waits for the node however long that takes. */
+  public Client attach(Consumer<Event> listener) throws IOException, InterruptedException {
     return connect(socket(), listener);
   }
 

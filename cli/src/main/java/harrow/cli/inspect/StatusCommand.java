@@ -54,7 +54,7 @@ public final class StatusCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    try (Client client = node.connect(_ -> {})) {
+    try (Client client = watch ? node.attach(_ -> {}) : node.connect(_ -> {})) {
       if (socketPath) {
         System.out.println(node.socket());
       } else if (watch) {

@@ -56,7 +56,7 @@ public final class ChatCommand implements Callable<Integer> {
       ChatRoom room = new ChatRoom(group, screen, narrator);
       Stay stay = new Stay();
       try (Client client =
-          node.connect(event -> {
+          node.attach(event -> {
             room.on(event);
             stay.on(event);
           })) {

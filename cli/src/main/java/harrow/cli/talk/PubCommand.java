@@ -7,6 +7,7 @@ import harrow.cli.front.Json;
 import harrow.cli.front.KeptWords;
 import harrow.cli.front.Lifetime;
 import harrow.cli.front.NodeOption;
+import harrow.cli.front.Watchdog;
 import harrow.cli.front.Words;
 import harrow.client.Absence;
 import harrow.client.Client;
@@ -173,7 +174,11 @@ public final class PubCommand implements Callable<Integer> {
     }
     file = path == null ? null : FileSend.of(path);
     quorum = new Quorum(needed);
-    try (Client client = node.connect(this::hear)) {
+    Path socket = node.socket();
+    if (words != null || file != null) {
+      Watchdog.watch(socket, hold());
+    }
+    try (Client client = NodeOption.connect(socket, this::hear)) {
       // A node that knows of no other has nobody to find, and a later view is no use to --view.
       if (view == null && !NodeOption.await(client.status()).peers().isEmpty()) {
         search = Collections.min(List.of(Quorum.SEARCH, hold()));
@@ -184,6 +189,10 @@ public final class PubCommand implements Callable<Integer> {
       try {
         stay.during(() -> sendAll(client));
       } finally {
+        if (words == null && file == null) {
+          // A stream outlasts any pause of the node, until its input has ended.
+          Watchdog.watch(socket, hold());
+        }
         open.arriveAndAwaitAdvance();
         printer.flush();
       }

@@ -45,7 +45,7 @@ public final class ReceiptsCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    try (Client client = node.connect(_ -> {})) {
+    try (Client client = watch ? node.attach(_ -> {}) : node.connect(_ -> {})) {
       AtomicReference<Receipts> latest =
           new AtomicReference<>(NodeOption.await(client.keeping().receipts(group, id)));
       // A node can ask the others only while it is in the group.

@@ -97,7 +97,7 @@ public final class SubCommand implements Callable<Integer> {
     }
     try (Bookmark bookmark = resume == null ? null : new Bookmark(resume)) {
       Narrator narrator = new Narrator();
-      try (Client client = node.connect(event -> show(event, narrator))) {
+      try (Client client = node.attach(event -> show(event, narrator))) {
         client.onAbsence(narrator.absences::note);
         client.store().listen(this::showValue);
         if (bookmark == null) {

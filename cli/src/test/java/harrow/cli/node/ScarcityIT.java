@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harrow.cli.node.Machine.Device;
 import harrow.crypto.CredentialFiles;
 import harrow.crypto.Entropy;
-import harrow.testing.OpenBug;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.UnixDomainSocketAddress;
@@ -197,13 +196,19 @@ class ScarcityIT {
   }
 
   @Test
-  @OpenBug(id = "B703", failsWith = "stopped within 5 s")
   void andStopsInTime() throws Exception {
     Device ana = machine.device("ana");
     hangOverARevocation(ana, ana.home.resolve("hang")).close();
     ana.process.destroy();
 
     assertThat(ana.process.waitFor(5, TimeUnit.SECONDS)).as("stopped within 5 s").isTrue();
+    assertThat(ana.process.exitValue()).isZero();
+    Files.delete(ana.home.resolve("hang"));
+    try (var files = Files.walk(ana.home)) {
+      // The spare copy may be on the same disk.
+      files.filter(file -> file.endsWith("revocations")).forEach(file -> file.toFile().delete());
+    }
+    assertThat(ana.start().connect().status().get("revoked")).as("its revocations").hasSize(1);
   }
 
   /** Starts it, with a disk that hangs for as long as that file exists. Returns who revoked. */

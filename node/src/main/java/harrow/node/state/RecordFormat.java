@@ -88,10 +88,13 @@ final class RecordFormat {
   }
 
   /** Takes off the last newline, which loses no record, and which even a full disk allows. */
-  static void tear(Path file) throws IOException {
+  static void tear(Path file, boolean durably) throws IOException {
     try (FileChannel channel = FileChannel.open(file, READ, WRITE)) {
       if (endsALine(channel)) {
-        channel.truncate(channel.size() - 1).force(true);
+        channel.truncate(channel.size() - 1);
+      }
+      if (durably) {
+        channel.force(true);
       }
     }
   }

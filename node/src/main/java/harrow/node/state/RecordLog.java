@@ -89,7 +89,8 @@ final class RecordLog implements Closeable {
     try {
       RecordFormat.Contents contents = RecordFormat.read(file);
       written = contents.tables();
-      if (contents.isTorn() || contents.damagedLines() > 0) {
+      // A disk that is read-only could not even be marked as behind.
+      if (contents.isTorn() || contents.damagedLines() > 0 || !Files.isWritable(file)) {
         written.keySet().removeIf(table -> table.startsWith(Memory.ENDS));
       }
       if (contents.damagedLines() > 0) {
@@ -209,6 +210,8 @@ final class RecordLog implements Closeable {
     Path directory = file.resolveSibling("");
     StateDirectory.makeDirectory(directory);
     closeLog();
+    // Nothing can be appended until the syncs have ended, which may be never.
+    markAsBehind(false);
     // With nothing to lose, the first records need not wait for a sync before they count.
     Path draft = Files.exists(file) ? file.resolveSibling(file.getFileName() + ".new") : file;
     Files.deleteIfExists(draft);
@@ -250,7 +253,7 @@ final class RecordLog implements Closeable {
   private void retryLater(Map<String, List<byte[]>> tables, IOException cause) {
     closeLog();
     unsaved.compareAndSet(null, tables);
-    markAsBehind();
+    markAsBehind(true);
     if (retries == null && !writer.isShutdown()) {
       warn.accept("cannot save the register, and will keep trying: " + cause);
       int gap = StateDirectory.RETRY_S;
@@ -258,10 +261,10 @@ final class RecordLog implements Closeable {
     }
   }
 
-  private void markAsBehind() {
+  private void markAsBehind(boolean durably) {
     try {
       if (!released) {
-        RecordFormat.tear(file);
+        RecordFormat.tear(file, durably);
       }
     } catch (IOException _) {
       // The failure that led here is reported, and this is tried again with it.

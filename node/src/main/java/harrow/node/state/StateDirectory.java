@@ -21,7 +21,9 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -29,6 +31,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -47,6 +52,14 @@ public final class StateDirectory implements Closeable {
   static final int MAX_BYTES = 18 << 20;
 
   static final int RETRY_S = 1;
+
+  /** A save takes four syncs or so. After this long, whoever waits is told that it has failed. */
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+  /** A stop takes at most 5 s, and has other work after these waits. */
+  private static final Duration STOP = Duration.ofSeconds(4);
+
+  private static final Duration LEAST = Duration.ofMillis(100);
 
   private final Path directory;
   private final Path file;
@@ -72,6 +85,10 @@ public final class StateDirectory implements Closeable {
   private volatile @Nullable Memory given;
 
   private volatile @Nullable Spare spare;
+  private final Set<CompletableFuture<Boolean>> unanswered = ConcurrentHashMap.newKeySet();
+  private volatile @Nullable Long stopByNs;
+  private volatile List<byte[]> savedRevocations = List.of();
+
   private @Nullable FileChannel lock;
   private @Nullable Future<?> retries;
   private boolean released;
@@ -153,6 +170,7 @@ public final class StateDirectory implements Closeable {
         new Memory(List.copyOf(peers), List.copyOf(revocations.values()), names)
             .withUplinkRate(uplinkRate);
     latest = merged;
+    savedRevocations = merged.revocations();
     if (sources.size() > 1 || revocations.size() > inState) {
       // So that what was set aside may be deleted, once it has been read.
       saveFile(merged);
@@ -212,8 +230,29 @@ public final class StateDirectory implements Closeable {
 
   /** Returns at once, and later gives the result of a {@link #flush}, on another thread. */
   public void whenSaved(Consumer<Boolean> saved) {
-    waiting.add(saved);
+    CompletableFuture<Boolean> answer = new CompletableFuture<>();
+    unanswered.add(answer);
+    var _ = limit(answer).thenAccept(saved).thenRun(() -> unanswered.remove(answer));
+    waiting.add(answer::complete);
     writer.execute(this::flushForWaiting);
+  }
+
+  /** The node has been told to stop, and no wait for the disk may hold that up. */
+  public void hurry() {
+    stopByNs = System.nanoTime() + STOP.toNanos();
+    unanswered.forEach(answer -> {
+      var _ = limit(answer);
+    });
+  }
+
+  private CompletableFuture<Boolean> limit(CompletableFuture<Boolean> wait) {
+    long leftNs = stopByNs instanceof Long byNs ? byNs - System.nanoTime() : PATIENCE.toNanos();
+    return wait.completeOnTimeout(false, Math.max(leftNs, LEAST.toNanos()), TimeUnit.NANOSECONDS);
+  }
+
+  private boolean endsInTime(Runnable work) {
+    Executor apart = task -> Thread.ofPlatform().daemon().start(task);
+    return limit(CompletableFuture.runAsync(work, apart).thenApply(_ -> true)).join();
   }
 
   /** A group commit. With a save each, they would also wait for all that came meanwhile. */
@@ -254,6 +293,7 @@ public final class StateDirectory implements Closeable {
       latest = memory;
       try {
         replace(MemoryFormat.encode(memory));
+        savedRevocations = memory.revocations();
         if (retries != null) {
           retries.cancel(false);
           retries = null;
@@ -294,15 +334,40 @@ public final class StateDirectory implements Closeable {
   }
 
   @Override
-  public void close() throws IOException {
-    flush();
-    writer.close();
-    register.close();
-    if (spare != null) {
-      spare.close();
+  public void close() {
+    if (!endsInTime(this::closeFiles)) {
+      warn.accept("stopping without waiting any longer for the disk");
+      var _ = endsInTime(this::setRevocationsAside);
     }
-    if (lock != null) {
-      lock.close();
+  }
+
+  private void closeFiles() {
+    try (FileChannel _ = lock) {
+      flush();
+      writer.close();
+      register.close();
+      if (spare != null) {
+        spare.close();
+      }
+    } catch (IOException e) {
+      warn.accept("cannot unlock the state directory: " + e);
+    }
+  }
+
+  /** A sync that hangs need not keep the kernel from taking them. The next start reads the file. */
+  private void setRevocationsAside() {
+    byte[] saved = MemoryFormat.encode(new Memory(List.of(), savedRevocations));
+    byte[] all =
+        given instanceof Memory last
+            ? MemoryFormat.encode(new Memory(List.of(), last.revocations()))
+            : saved;
+    try {
+      if (!Arrays.equals(all, saved)) {
+        Path draft = Files.write(directory.resolve("memory.last"), all);
+        Files.move(draft, Aside.vacant(file));
+      }
+    } catch (IOException e) {
+      warn.accept("cannot save the last revocations: " + e);
     }
   }
 

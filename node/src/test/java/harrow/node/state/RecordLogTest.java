@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harrow.protocol.api.Memory;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -170,6 +171,43 @@ class RecordLogTest {
     }
 
     try (RecordLog log = open()) {
+      assertThat(log.load()).containsOnlyKeys("ops");
+    }
+  }
+
+  @Test
+  void norDoesOneWhoseDiskHasHungSinceTheStart() throws Exception {
+    try (RecordLog log = open()) {
+      log.save(Map.of(Memory.ENDS, List.of(new byte[1]), "ops", List.of(new byte[1])));
+    }
+    List<String> afterAKill = new ArrayList<>();
+    RecordLog.Sync hung =
+        _ -> {
+          if (afterAKill.isEmpty()) {
+            try (RecordLog next = open()) {
+              afterAKill.addAll(next.load().keySet());
+            }
+          }
+        };
+    try (RecordLog log = new RecordLog(file(), warnings::add, hung)) {
+      log.save(log.load());
+    }
+
+    assertThat(afterAKill).containsExactly("ops");
+  }
+
+  @Test
+  void norDoesOneOnADiskThatIsStillReadOnly() throws Exception {
+    try (RecordLog log = open()) {
+      log.save(Map.of(Memory.ENDS, List.of(new byte[1]), "ops", List.of(new byte[1])));
+    }
+    Path archive = file().resolveSibling("disk.zip");
+    try (var disk = FileSystems.newFileSystem(archive, Map.of("create", "true"))) {
+      Files.copy(file(), disk.getPath("/register"));
+    }
+
+    try (var disk = FileSystems.newFileSystem(archive, Map.of("accessMode", "readOnly"));
+        RecordLog log = new RecordLog(disk.getPath("/register"), warnings::add)) {
       assertThat(log.load()).containsOnlyKeys("ops");
     }
   }
