@@ -16,7 +16,7 @@ The gap errs the other way. There the message's age travels to the device, so ti
 ## What only a gap can cover
 
 - **No recipient knew the device.** It then sends the same frames as a newcomer that lies.
-- **The author's machine or the witness's was rebooted in between.** Without a trusted wall clock, its disk is the same after a minute off as after a week.
+- **The author's machine was rebooted in between, or the witness's was off for longer than it had known the device.** Without a trusted wall clock, its disk is the same after a minute off as after a week.
 - **The author never hears of it.** No other node has an upper bound on the message's age, unless it had the message live. Letting those sign too was not built.
 
 ## What was nearly missed

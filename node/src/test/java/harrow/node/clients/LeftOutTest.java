@@ -17,6 +17,7 @@ import harrow.protocol.store.Kept;
 import harrow.protocol.store.Limits;
 import harrow.protocol.store.PostReader;
 import harrow.protocol.store.Unread;
+import harrow.testing.OpenBug;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -163,6 +164,69 @@ class LeftOutTest {
     heal();
 
     assertThat(toldTo(reader)).containsExactly(reboots ? GAP : "order");
+  }
+
+  @Test
+  void aWitnessThatWasRebootedStillCountsTheTimeForWhichItHadKnownIt() {
+    Switchboard witness = net.add("wit");
+    useDisk(witness, "wit");
+    net.join(witness);
+    heal();
+    net.cutOff.add(cy);
+    author.awaitMembers(1);
+    keep("before");
+    pass(1);
+    Client reader = follow();
+    reader.awaitMembers(3);
+    pass(700);
+    net.cutOff.add(net.ana);
+    keep("order");
+    pass(60);
+    disks.get("wit").close();
+    net.boot++;
+    witness = net.restartLast("wit", true);
+    useDisk(witness, "wit");
+    net.join(witness);
+    net.cutOff.remove(cy);
+    pass(40);
+    assertThat(toldTo(reader)).containsExactly("order");
+  }
+
+  @Test
+  void aNewcomerGetsNoGapIfAnyMemberCanShowThatTheMessageIsOlder() {
+    heal();
+    keep("before");
+    pass(1);
+    disks.get("cy").close();
+    net.boot++;
+    cy = net.restartLast("cy", true);
+    pass(6);
+    // So the newcomer first hears of the message from its author, which does not know its age.
+    disks.get("ana").hangs = true;
+    Client reader = arrive();
+    pass(60);
+    useDisk(cy, "cy");
+    net.join(cy).awaitMembers(3);
+    pass(8);
+    disks.get("ana").hangs = false;
+    pass(30);
+    assertThat(toldTo(reader)).isEmpty();
+  }
+
+  /** The author's disk is the same as if it had kept the message later, and been off for less. */
+  @Test
+  @OpenBug(id = "B994", failsWith = "a newcomer's gaps")
+  void oneThatJoinedWhileEveryHolderWasOffGetsNoGap() {
+    keep("before");
+    disks.get("cy").close();
+    net.boot++;
+    cy = net.restartLast("cy", true);
+    Client reader = arrive();
+    pass(60);
+    useDisk(cy, "cy");
+    net.join(cy);
+    heal();
+    assertThat(toldTo(reader)).as("a newcomer's gaps").isEmpty();
   }
 
   /** It could as well be a newcomer that lies about its age. */

@@ -9,6 +9,7 @@ import harrow.protocol.api.Priority;
 import harrow.protocol.kept.Body;
 import harrow.protocol.store.PostReader;
 import harrow.protocol.store.PostWriter;
+import harrow.testing.OpenBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -100,6 +101,19 @@ class ExpiryTest extends KeptCamp {
     camp.settle();
     assertThat(unread(bo)).containsExactly("gap [ana]");
     assertThat(unread(ana)).isEmpty();
+  }
+
+  @Test
+  @OpenBug(id = "B995", failsWith = "before it has expired")
+  void aLackingMessageIsNoGapWhenALaterOneWithAShorterLifeExpires() {
+    deliver(ana, send(ana, "first"), bo);
+    send(ana, "lasting");
+    deliver(ana, send(ana, "brief", 60, ""), bo);
+    skip(10);
+    var followed = after(bo, null).next();
+    skip(100);
+
+    assertThat(words(after(bo, followed))).as("before it has expired").isEmpty();
   }
 
   @Test

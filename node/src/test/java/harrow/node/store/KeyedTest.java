@@ -7,10 +7,13 @@ import harrow.node.store.Camp.Node;
 import harrow.protocol.api.Payload;
 import harrow.protocol.api.Priority;
 import harrow.protocol.kept.Body;
+import harrow.protocol.kept.Cursor;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Of an author's kept messages with one key, the later stands (H1). */
 class KeyedTest extends KeptCamp {
@@ -50,6 +53,29 @@ class KeyedTest extends KeptCamp {
     camp.settle();
 
     assertThat(unread(cy)).containsExactlyInAnyOrder("gap [ana]", "lasting");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void thatHoldsAlthoughALaterOneHasOvertakenItAndExpiredToo(boolean isReplaced) {
+    deliver(ana, send(ana, "first", HOUR_S, "first"), bo);
+    send(ana, "overtaken", 60, isReplaced ? KEY : "stock");
+    deliver(ana, send(ana, "later", 60, KEY), bo);
+    if (isReplaced) {
+      camp.link(ana, cy, bo);
+      camp.settle();
+    }
+    skip(10);
+    Cursor followed = after(bo, null).next();
+    skip(100);
+    if (!isReplaced) {
+      camp.link(ana, cy, bo);
+    }
+    camp.runFor(30 * SECOND);
+
+    List<String> lost = isReplaced ? List.of() : List.of("gap [ana]");
+    assertThat(words(after(bo, followed))).as("a follower's").isEqualTo(lost);
+    assertThat(unread(bo)).as("a consumer's").isEqualTo(lost);
   }
 
   @Test

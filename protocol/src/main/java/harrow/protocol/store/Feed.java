@@ -28,6 +28,7 @@ final class Feed {
   final Credential author;
   final Digest id;
   final Extent extent = new Extent();
+  final Replaced replaced = new Replaced(this);
 
   /** The messages that are on this disk, or came and have expired or been replaced since. */
   final Spans had = new Spans();
@@ -155,6 +156,11 @@ final class Feed {
     return idleUs(nowUs) >= OFFERED_US;
   }
 
+  /** The lowest number for which this device may yet be owed a gap. */
+  long firstUnmourned() {
+    return Math.max(mournedSeq + 1, extent.ownFromSeq);
+  }
+
   void onLost(long arrival, boolean unread) {
     lostArrival = Math.max(lostArrival, arrival);
     lostUnreadArrival = unread ? Math.max(lostUnreadArrival, arrival) : lostUnreadArrival;
@@ -170,7 +176,7 @@ final class Feed {
   /** A neighbour that may not have its messages compares only how far it knows the feed to go. */
   long fingerprint(boolean withMessages) {
     return withMessages
-        ? fingerprintOfNone(expiredSeq) ^ sum
+        ? fingerprintOfNone(expiredSeq) ^ sum ^ (replaced.areInDoubt() ? id.low() : 0)
         : id.high() ^ extent.addendum.fingerprint() ^ mix(id.low() * extent.lastSeq);
   }
 
@@ -205,6 +211,7 @@ final class Feed {
         .number(isRecounted ? RECOUNTED : 1);
     extent.write(out, epochUs);
     out.flag(isProvisional).id(0).flag(mayFollowLost).number(lostFileArrival);
+    replaced.write(out);
     return out.toBytes();
   }
 
@@ -236,6 +243,7 @@ final class Feed {
       feed.beganAlone = feed.isProvisional;
       feed.lostFileArrival = in.number();
     }
+    feed.replaced.read(in);
     return feed;
   }
 }

@@ -105,6 +105,10 @@ final class FeedIntake {
     boolean goesFurther = in.remaining() > 0 && onExtent(feed, in);
     if (posts.mayHold(feed)) {
       posts.onExpired(feed, expiredSeq);
+      if (feed.replaced.canBeAny()
+          && feed.replaced.add(in.remaining() > 0 ? Spans.read(in) : feed.replaced.presumed())) {
+        posts.feeds.touch(feed);
+      }
     }
     return goesFurther || before != feed.fingerprint(true) || wasDormant != feed.isDormant(nowUs)
         ? Effect.GAIN

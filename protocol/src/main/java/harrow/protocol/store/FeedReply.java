@@ -86,11 +86,16 @@ final class FeedReply {
     }
     boolean lacksAddendum = !addenda.contains(feed.extent.addendum.fingerprint());
     long expiredSeq = entitled ? posts.feeds.lastGone(feed) : 0;
+    Spans replaced =
+        entitled && feed.replaced.canBeAny()
+            ? feed.replaced.besides(theirs == null ? new Spans() : theirs.unwanted(), posts.rows)
+            : new Spans();
     if (theirs == null) {
       introduce(feed);
     } else if (entitled
         && !lacksAddendum
         && lacking.isEmpty()
+        && replaced.isEmpty()
         && expiredSeq <= theirs.expiredSeq()
         && !theirs.dormant()) {
       return true;
@@ -103,6 +108,9 @@ final class FeedReply {
 
     state.number(expiredSeq).number(feed.idleUs(nowUs) / SECOND);
     feed.extent.tell(state, nowUs, lacksAddendum);
+    if (feed.replaced.canBeAny()) {
+      replaced.write(state);
+    }
     reply.part(state);
 
     feed.mayFollowLost |= feed.beganAlone && theirs == null && posts.mayLackOwn();

@@ -72,6 +72,20 @@ public final class Kept {
     }
 
     @Override
+    public long ageMsOf(Digest id, long seq) {
+      return posts().feeds.find(id) instanceof Feed feed && feed.extent.lastSeq >= Math.max(1, seq)
+          ? feed.extent.ageMs(posts().records.nowUs())
+          : 0;
+    }
+
+    @Override
+    public void onAge(Digest id, long seq, long ageMs) {
+      if (posts().feeds.find(id) instanceof Feed feed) {
+        posts().omissions.onAge(feed, seq, ageMs);
+      }
+    }
+
+    @Override
     public @Nullable Listing answer(Listing.Question question) {
       try {
         return recovery.answer(question);

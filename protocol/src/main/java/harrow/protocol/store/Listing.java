@@ -20,6 +20,15 @@ record Listing(
   static final long NONE_OMITTED = LiveRecord.MAX_AGE_MS;
 
   record Question(String asker, long afterUs, long upToUs) {
+    /** Asks for no listing, but who knows the polled message to be older than that (H11). */
+    static Question ofAge(String asker, long ageUs) {
+      return new Question(asker, Math.max(1, ageUs), 0);
+    }
+
+    boolean isOfAge() {
+      return upToUs == 0 && afterUs > 0;
+    }
+
     void write(Writer out) {
       out.text(asker).number(afterUs).number(upToUs);
     }

@@ -47,6 +47,21 @@ final class Omissions {
     }
   }
 
+  /** A member knows that message to be so old. One that was switched off may have said less. */
+  void onAge(Feed feed, long seq, long ageMs) {
+    if (seq == feed.extent.lastSeq) {
+      feed.extent.lastSentUs = Math.min(feed.extent.lastSentUs, posts.records.nowUs() - ageMs * MS);
+    }
+  }
+
+  private void askAge(Feed feed) {
+    long ownUs = posts.feeds.entitlement.belonging().seniority().ownUs();
+    if (isMissed(feed) && feed.extent.lastSeq > 0 && ownUs != Seniority.LONG_AGO) {
+      long uptimeUs = posts.records.nowUs() + posts.records.shelf.startedUs();
+      reach.polls.askAge(feed, feed.extent.lastSeq, uptimeUs - ownUs);
+    }
+  }
+
   /** Whether this device may have belonged, without that author's knowing, by that time. */
   boolean mayHaveBelonged(String author, long byUs) {
     Seniority seniority = posts.feeds.entitlement.belonging().seniority();
@@ -88,6 +103,7 @@ final class Omissions {
         judge(feed);
       } else if (endUs == NEVER && reach.hasGathered(reach.view())) {
         open.put(feed, nowUs + PATIENCE_US);
+        askAge(feed);
       }
     }
     return open.values().stream().min(Long::compare).orElse(NEVER);

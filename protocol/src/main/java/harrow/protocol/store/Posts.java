@@ -5,7 +5,6 @@ import static harrow.protocol.station.Agenda.SECOND;
 import harrow.crypto.Credential;
 import harrow.protocol.api.Belonging;
 import harrow.protocol.kept.Attachment;
-import harrow.protocol.kept.FeedHeader;
 import harrow.protocol.kept.Post;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -420,6 +419,7 @@ final class Posts {
    */
   void onLost(Feed feed, PostStorage.Row row) {
     feed.onLost(row.arrival(), row.unread() && row.arrival() > arrivals.read());
+    feed.replaced.onExpired(row.seq());
     var _ = noteExpired(feed, row.seq());
   }
 
@@ -433,10 +433,9 @@ final class Posts {
   private void raiseGap(Feed feed) {
     bereft.remove(feed);
     if (feed.equals(feeds.find(feed.key()))) {
-      // The other holes of a keyed feed may be messages that were replaced.
-      boolean keyed = feed.header.kind() == FeedHeader.Kind.KEYED;
-      long fromSeq = keyed ? feed.expiredSeq : feed.mournedSeq + 1;
-      if (feed.had.firstAbsent(Math.max(fromSeq, feed.extent.ownFromSeq)) <= feed.expiredSeq) {
+      long fromSeq = feed.firstUnmourned();
+      if (feed.replaced.firstLacking(fromSeq) <= feed.expiredSeq
+          || (feed.expiredSeq >= fromSeq && !feed.had.contains(feed.expiredSeq))) {
         feed.onLost(arrivals.next(true), true);
       }
       feed.mournedSeq = feed.expiredSeq;

@@ -1,5 +1,6 @@
 package harrow.protocol.store;
 
+import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.station.Agenda.SECOND;
 
@@ -39,6 +40,8 @@ final class ReceiptPolls {
   /** It stands where a receipt has the length of its device's name. */
   private static final int LISTING = 0;
 
+  private static final int AGE = 1;
+
   /** Whoever asks this node's own polls, and has what those of others ask for. */
   interface Client {
     void onReceipt(Digest feed, long askedSeq, Receipt receipt);
@@ -48,6 +51,11 @@ final class ReceiptPolls {
 
     /** It is null if the disk cannot be read. */
     @Nullable Listing answer(Listing.Question question);
+
+    /** How old that message is known to be at least. */
+    long ageMsOf(Digest feed, long seq);
+
+    void onAge(Digest feed, long seq, long ageMs);
   }
 
   /** It came from no neighbour if it is this node's own. */
@@ -103,6 +111,16 @@ final class ReceiptPolls {
             new Listing.Question(me.name(), afterUs, upToUs));
   }
 
+  /** Asks who knows that message to be older than that. The others do not answer. */
+  void askAge(Feed feed, long seq, long ageUs) {
+    var _ =
+        ask(
+            feed.id,
+            seq,
+            name -> !name.equals(me.name()),
+            Listing.Question.ofAge(me.name(), ageUs));
+  }
+
   private int ask(
       Digest feed, long seq, Predicate<String> whom, Listing.@Nullable Question question) {
     List<String> members = exchange.view().members();
@@ -136,7 +154,7 @@ final class ReceiptPolls {
     out.number(poll.seq).blob(places.toByteArray());
     if (poll.question != null) {
       poll.question.write(out);
-      onward = towards(places, onward);
+      onward = poll.question.isOfAge() ? onward : towards(places, onward);
     }
     (asked.size() == places.cardinality() ? asked : onward)
         .forEach(partner -> partner.send(Piece.Topic.POLL, 0, out.toBytes()));
@@ -178,7 +196,12 @@ final class ReceiptPolls {
     List<String> members = exchange.view().members();
     if (isAsked(me.name(), members, places)) {
       places.clear(members.indexOf(me.name()));
-      if (poll.question != null) {
+      if (poll.question != null && poll.question.isOfAge()) {
+        long ageMs = client.ageMsOf(feed, seq);
+        if (ageMs * MS > poll.question.afterUs()) {
+          from.send(Piece.Topic.ANSWER, 0, new Writer(16).id(id).u8(AGE).number(ageMs).toBytes());
+        }
+      } else if (poll.question != null) {
         Writer out = new Writer(128).id(id);
         if (client.answer(poll.question) instanceof Listing listing) {
           listing.write(out.u8(LISTING));
@@ -195,7 +218,10 @@ final class ReceiptPolls {
     Reader in = new Reader(answer);
     if (seen.get(in.id()) instanceof Poll poll && poll.answersLeft > 0) {
       poll.answersLeft--;
-      if (poll.from == null && poll.question != null) {
+      if (poll.from == null && poll.question != null && poll.question.isOfAge()) {
+        // An earlier build answers with a listing.
+        client.onAge(poll.feed, poll.seq, in.skips(AGE) ? LiveRecord.readAgeMs(in) : 0);
+      } else if (poll.from == null && poll.question != null) {
         client.onListing(poll.feed, in.skips(LISTING) ? Listing.read(in) : null);
       } else if (poll.from == null) {
         client.onReceipt(poll.feed, poll.seq, Receipt.read(in));

@@ -167,7 +167,13 @@ public final class Unread {
   }
 
   /** Whether a reader with those numbers has lost nothing by the feed's expiries. */
-  static boolean coversExpired(Posts posts, Spans numbers, Feed feed) {
+  static boolean coversExpired(Posts posts, Spans read, Feed feed) {
+    Spans numbers = read;
+    if (feed.replaced.canBeAny()) {
+      numbers = feed.replaced.besides(read, posts.rows);
+      numbers.remove(Math.max(1, feed.expiredSeq), feed.expiredSeq);
+      numbers.addAll(read);
+    }
     long lastSeq =
         Math.max(
             feed.expiredSeq, feed.header.kind() == FeedHeader.Kind.KEYED ? feed.had.last() : 0);
