@@ -229,6 +229,20 @@ class LeftOutTest {
     assertThat(toldTo(reader)).as("a newcomer's gaps").isEmpty();
   }
 
+  @Test
+  @OpenBug(id = "B780", failsWith = "after its author's reboot")
+  void itGetsTheMessageEvenSo() {
+    Client reader = arrive();
+    keep("order");
+    disks.get("cy").close();
+    net.boot++;
+    cy = net.restartLast("cy", true);
+    useDisk(cy, "cy");
+    net.join(cy);
+    heal();
+    assertThat(toldTo(reader)).as("after its author's reboot").containsExactly("order");
+  }
+
   /** It could as well be a newcomer that lies about its age. */
   @Test
   void oneThatNoRecipientKnewGetsAGap() {
