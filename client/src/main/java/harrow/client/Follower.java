@@ -4,9 +4,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -48,8 +51,10 @@ final class Follower {
   private final BiConsumer<String, Runnable> unlessOnDisk;
   private final SequencedMap<String, Held> held = new LinkedHashMap<>();
 
-  /** Those of them that the disk may not have, until the node has said. */
-  private final NavigableMap<Place, Held> doubted =
+  /** Those of them that the disk may not have, and whether the node has said that it has not. */
+  private final Map<String, Boolean> doubted = new HashMap<>();
+
+  private final NavigableMap<Place, Held> byPlace =
       new TreeMap<>(Comparator.comparing(Place::author).thenComparing(AS_SENT));
 
   private final KeptIds told;
@@ -104,6 +109,7 @@ final class Follower {
             System.nanoTime(),
             512L + message.payload().bytes().length);
     held.put(id, copy);
+    byPlace.put(copy.place, copy);
     heldBytes += copy.bytes;
     while (heldBytes > MAX_HELD_BYTES) {
       drop(held.firstEntry().getKey());
@@ -139,7 +145,7 @@ final class Follower {
       case KeptEvent.Arrived(KeptMessage message, String cursor) ->
           onStored(message, order, cursor);
       case KeptEvent.Expired(String _, List<String> authors, String cursor) -> {
-        doubt(copy -> authors.contains(copy.message.from()));
+        doubt(copy -> authors.contains(copy.message.from()) && copy.left().toSeconds() == 0);
         listener.accept(new KeptEvent.Expired(group, authors, moveTo(cursor)));
       }
       case KeptEvent.UpToDate(String _, String cursor) -> {
@@ -168,15 +174,10 @@ final class Follower {
           .forEach(replaced -> drop(replaced.id()));
     }
     // The disk has passed its author's earlier ones, so they must come now or be out of order.
-    List<Held> passed =
-        doubted
-            .headMap(new Place(message.from(), order, message.id()), false)
-            .reversed()
-            .values()
-            .stream()
-            .takeWhile(copy -> copy.message.from().equals(message.from()))
-            .toList();
-    passed.reversed().forEach(this::release);
+    heldOf(message.from()).headMap(new Place(message.from(), order, message.id())).values().stream()
+        .filter(copy -> copy.message.proved() || doubted.containsKey(copy.place.id))
+        .toList()
+        .forEach(this::release);
     ahead.remove(message.id());
     String next = moveTo(cursor);
     if (!ended && !told.contains(message.id())) {
@@ -184,13 +185,45 @@ final class Follower {
       var _ = replacements.isOutdated(message, order);
       listener.accept(new KeptEvent.Arrived(message, next));
     }
+    releaseLacking(message.from());
+  }
+
+  private NavigableMap<Place, Held> heldOf(String author) {
+    return byPlace.subMap(
+        new Place(author, Long.MIN_VALUE, ""),
+        true,
+        new Place(author + '\0', Long.MIN_VALUE, ""),
+        false);
+  }
+
+  private void onLacking(Held copy) {
+    Optional<String> key = copy.message.key();
+    if (key.isPresent()
+        && heldOf(copy.place.author).tailMap(copy.place, false).values().stream()
+            .anyMatch(later -> later.message.proved() && later.message.key().equals(key))) {
+      drop(copy.place.id);
+    }
+    doubted.replace(copy.place.id, true);
+    releaseLacking(copy.place.author);
+  }
+
+  /** Tells those that no longer wait for an earlier one to come from the disk. */
+  private void releaseLacking(String author) {
+    NavigableMap<Place, Held> copies = heldOf(author);
+    for (var next = copies.firstEntry(); next != null; next = copies.higherEntry(next.getKey())) {
+      if (doubted.getOrDefault(next.getKey().id, false)) {
+        release(next.getValue());
+      } else if (next.getValue().message.proved()) {
+        return;
+      }
+    }
   }
 
   /** What the node has not written by the time that its author is gone may never be fetched. */
   private void askAfterOrphans() {
     if (upToDate) {
       doubt(copy ->
-          doubted.containsKey(copy.place)
+          doubted.containsKey(copy.place.id)
               || (copy.message.proved() && !present.contains(copy.message.from())));
     }
   }
@@ -198,9 +231,9 @@ final class Follower {
   /** While the disk has a backlog to tell, a copy that was released would overtake that. */
   private void doubt(Predicate<Held> doubtful) {
     for (Held copy : inOrder(doubtful)) {
-      doubted.put(copy.place, copy);
+      doubted.putIfAbsent(copy.place.id, false);
       if (upToDate) {
-        unlessOnDisk.accept(copy.message.id(), () -> release(copy));
+        unlessOnDisk.accept(copy.message.id(), () -> onLacking(copy));
       }
     }
   }
@@ -236,7 +269,8 @@ final class Follower {
   private void drop(String id) {
     if (held.remove(id) instanceof Held copy) {
       heldBytes -= copy.bytes;
-      doubted.remove(copy.place);
+      doubted.remove(id);
+      byPlace.remove(copy.place);
     }
   }
 

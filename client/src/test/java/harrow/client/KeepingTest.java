@@ -3,6 +3,7 @@ package harrow.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -160,6 +161,54 @@ class KeepingTest extends PlayedNode {
     answer("'event':'gap','reason':'expired','devices':['b'],'cursor':'e-1'");
     logged(2);
     assertThat(told()).containsExactly("b.f.1", "b.f.2");
+  }
+
+  @Test
+  void soDoesOneThatTheDiskPassesOverWithoutAWord() throws Exception {
+    var _ = follow("");
+    answer("'event':'log_end'");
+    say(message("message", 1));
+    logged(2);
+
+    assertThat(told()).containsExactly("b.f.1", "b.f.2");
+  }
+
+  @Test
+  void oneThatTheNodeLacksWaitsForThoseBeforeIt() throws Exception {
+    var _ = follow("");
+    answer("'event':'log_end'");
+    say("{'group':'g','expires_ms':60000," + fields("message", 1) + "}");
+    say(message("message", 2));
+    answer("'event':'gap','devices':['b']");
+    lack("b.f.2");
+    assertThat(told()).isEmpty();
+
+    logged(1);
+    assertThat(told()).containsExactly("b.f.1", "b.f.2");
+  }
+
+  @Test
+  void oneThatItLacksSinceItWasReplacedOvertakesNothing() throws Exception {
+    var _ = follow("");
+    answer("'event':'log_end'");
+    say("{'group':'g','key':'k','order':2," + fields("message", 2) + "}");
+    say("{'group':'g','key':'k','order':3,'expires_ms':60000," + fields("message", 3) + "}");
+    answer("'event':'gap','devices':['b']");
+    lack("b.f.2");
+    logged(1);
+    answer("'key':'k','order':3," + fields("logged", 3));
+
+    assertThat(told()).containsExactly("b.f.1", "b.f.3");
+  }
+
+  private void lack(String id) throws IOException {
+    JsonNode question = request();
+    while (!question.path("id").asText().equals(id)) {
+      question = request();
+    }
+    say(
+        "{'event':'error','ref':%s,'reason':'this node holds no message so'}"
+            .formatted(question.get("ref")));
   }
 
   @Test
