@@ -6,8 +6,10 @@
 
 **Cause.** Each file waited for the answer to the one before, unless a single answer took a second.
 
-**Fix.** After a second in all, the rest go at once, by up to 128 further connections. A second tester found that the node still made a save for each, so those that wait together now share one.
+**First fix.** After a second in all, the rest go at once, by up to 128 further connections. A second tester found that the node still made a save for each, so those that wait together now share one.
 
-**Still open.** In the first tester's case, at a relay, the last device reads for 6.7 s, and 10 s on a busy machine. Where that time goes was not traced, and it has no test.
+At a relay the last device still read for 6.7 s, and while the disk hung only 129 took hold.
 
-**Test.** `AnnounceIT.manyShortWaitsDoNotAddUp` and `StateDirectoryTest.thoseWhoWaitTogetherShareOneSave`.
+**Fix.** `announce` first hands all over in one request, which the node takes, passes on and saves together. A node of an earlier version refuses that, and takes them singly.
+
+**Test.** `AnnounceIT.noFileWaitsForAnothersSave`, `manyShortWaitsDoNotAddUp` and `StateDirectoryTest.thoseWhoWaitTogetherShareOneSave`.

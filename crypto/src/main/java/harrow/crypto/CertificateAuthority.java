@@ -1,14 +1,16 @@
 package harrow.crypto;
 
 import static harrow.crypto.Credential.BLOCK;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -27,7 +29,7 @@ public final class CertificateAuthority {
   public record Entry(int generation, boolean revoked) {}
 
   /** A deputy can revoke and issue each of its names so many times over. */
-  private static final int DEPUTY_BLOCKS = 10;
+  static final int DEPUTY_BLOCKS = 10;
 
   /** Ending a deputy takes a revocation for each, which every node then keeps. */
   private static final int MAX_DEPUTY_NAMES = 256;
@@ -37,6 +39,7 @@ public final class CertificateAuthority {
   private final Authority authority;
   private final SortedMap<String, Entry> ledger;
   private final List<Credential> issued = new ArrayList<>();
+  private final List<Warrant> appointed = new ArrayList<>();
 
   /** Empty unless this is a deputy. */
   private final Map<String, Warrant> warrants = new TreeMap<>();
@@ -98,10 +101,43 @@ public final class CertificateAuthority {
                 && last.generation() < endOfBlock(last.generation())
             ? last.generation()
             : nextGeneration(name);
-    Secret line = seed.derive("device line", (name + "/" + generation / BLOCK).getBytes(UTF_8));
+    Secret line = lineOf(name, generation / BLOCK);
     DeviceKey device = DeviceKey.ofLine(line, entropy);
     line.erase();
-    return enrol(name, grants, device);
+    return enrol(name, grants, device.with(inheritanceOf(name)));
+  }
+
+  private Secret lineOf(String name, int block) {
+    return warrants.get(name) instanceof Warrant own
+        ? Lines.ofDeputy(key, authority.encode(), own, block)
+        : Lines.of(seed, name, block);
+  }
+
+  /**
+   * What opens the stores of that name's keys since its last revocation, as far as it knows them.
+   */
+  public Inheritance inheritanceOf(String name) {
+    if (!(ledger.get(name) instanceof Entry last) || last.revoked()) {
+      return Inheritance.NONE;
+    }
+    int block = last.generation() / BLOCK;
+    List<Secret> secrets = new ArrayList<>();
+    List<Credential> earlier = issued.stream().filter(each -> each.name().equals(name)).toList();
+    Set<ByteBuffer> holders = new HashSet<>();
+    for (Credential each : isDeputy() ? List.<Credential>of() : earlier.reversed()) {
+      if (holders.add(ByteBuffer.wrap(each.holder()))) {
+        key.agree(each.dhKey()).ifPresent(it -> secrets.add(StoreKey.bequest(it, each)));
+      }
+    }
+    // The line of a key that an earlier version made, whose node leaves no bequest.
+    secrets.add(DeviceKey.sharedHalfOf(Lines.of(seed, name, block)));
+    int firstBlock = earlier.isEmpty() ? block : earlier.getFirst().block();
+    for (Warrant each : appointed) {
+      if (each.name().equals(name) && each.lastGeneration() / BLOCK + 1 >= firstBlock) {
+        Lines.allOfDeputy(key, each).map(DeviceKey::sharedHalfOf).forEach(secrets::add);
+      }
+    }
+    return new Inheritance(secrets.stream().limit(Inheritance.MAX_SECRETS).toList());
   }
 
   private Identity enrol(String name, List<String> grants, DeviceKey device) {
@@ -164,14 +200,23 @@ public final class CertificateAuthority {
     return credential;
   }
 
-  /** Takes back what {@link #issued} returned in an earlier run. */
+  /** Takes back what {@link #issued} returned in an earlier run, before anything is signed. */
   public void recall(Bundle earlier) {
-    issued.addAll(0, earlier.credentials());
+    issued.addAll(
+        0,
+        earlier.credentials().stream()
+            .filter(each -> ledger.get(each.name()) instanceof Entry last && !last.revoked())
+            .toList());
+  }
+
+  /** Takes back the warrants of a deputy that it has appointed in an earlier run. */
+  public void recall(List<Warrant> given) {
+    appointed.addAll(given);
   }
 
   /** Every credential that it remembers and has not revoked. */
   public Bundle issued() {
-    return Bundle.sign(key, valid().toList());
+    return Bundle.sign(key, issued);
   }
 
   /** The latest of those that could share a group with a device that has these grants. */
@@ -198,7 +243,7 @@ public final class CertificateAuthority {
     }
     int generation = endOfBlock(Math.max(origin.present(), last.generation()));
     Optional<Warrant> warrant = warrantFor(name, generation, List.of());
-    ledger.put(name, new Entry(generation, true));
+    noteRevoked(name, generation);
     return Revocation.sign(key, warrant, name, generation);
   }
 
@@ -244,6 +289,7 @@ public final class CertificateAuthority {
 
   /** Enters a deputy's generations in the ledger, unless that has them already. */
   public void noteAppointed(List<Warrant> given) {
+    recall(given);
     for (Warrant each : given) {
       ledger.merge(
           each.name(),
@@ -269,8 +315,19 @@ public final class CertificateAuthority {
     int generation =
         ledger.get(warrant.name()) instanceof Entry last && last.revoked()
             ? last.generation()
-            : warrant.lastGeneration();
+            : hasIssuedSince(warrant)
+                ? warrant.lastGeneration()
+                : endOfBlock(warrant.lastGeneration());
     return Revocation.sign(key, Optional.empty(), warrant.name(), generation);
+  }
+
+  /** A later appointment leaves the ledger at the end of a block, and vouches for no device. */
+  private boolean hasIssuedSince(Warrant warrant) {
+    return (ledger.get(warrant.name()) instanceof Entry last
+            && last.generation() < endOfBlock(last.generation()))
+        || issued.stream()
+            .anyMatch(each ->
+                each.name().equals(warrant.name()) && each.generation() > warrant.lastGeneration());
   }
 
   public boolean isDeputy() {
@@ -317,10 +374,14 @@ public final class CertificateAuthority {
   }
 
   private void noteRevoked(String name, int generation) {
-    ledger.merge(
-        name,
-        new Entry(generation, true),
-        (known, shown) -> known.generation() > shown.generation() ? known : shown);
+    Entry entry =
+        ledger.merge(
+            name,
+            new Entry(generation, true),
+            (known, shown) -> known.generation() > shown.generation() ? known : shown);
+    if (entry.revoked()) {
+      issued.removeIf(each -> each.name().equals(name));
+    }
   }
 
   static int endOfBlock(int generation) {

@@ -45,7 +45,10 @@ public final class CredentialFiles {
           keyFile + " is not the key that the credential beside it names");
     }
     return new Identity(
-        key, credential, authority, Pass.load(directory, key, credential, authority));
+        key.with(Inheritance.load(directory, key)),
+        credential,
+        authority,
+        Pass.load(directory, key, credential, authority));
   }
 
   public static void saveIdentity(Path directory, Identity identity) throws CredentialException {
@@ -61,6 +64,7 @@ public final class CredentialFiles {
 
   public static void savePublicFiles(Path directory, Identity identity) throws CredentialException {
     saveCredential(directory, identity.credential(), identity.authority());
+    identity.key().inheritance().save(directory, identity.credential());
     if (identity.pass().isPresent()) {
       identity.pass().get().save(directory);
     }

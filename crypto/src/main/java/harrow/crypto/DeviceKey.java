@@ -9,8 +9,14 @@ public final class DeviceKey {
   private final Secret seed;
   private final Secret dhSecret;
   private final SigningKey signingKey;
+  private final Inheritance inheritance;
 
   DeviceKey(Secret seed) {
+    this(seed, Inheritance.NONE);
+  }
+
+  private DeviceKey(Secret seed, Inheritance inheritance) {
+    this.inheritance = inheritance;
     this.seed = seed;
     dhSecret = seed.derive("device link key");
     signingKey = new SigningKey(seed.derive("device signing key"));
@@ -35,6 +41,10 @@ public final class DeviceKey {
 
   /** The half that it shares with the other keys of its line. */
   Secret line() {
+    return sharedHalfOf(seed);
+  }
+
+  static Secret sharedHalfOf(Secret seed) {
     byte[] shared = seed.bytes();
     Arrays.fill(shared, HALF, Secret.BYTES, (byte) 0);
     return new Secret(shared);
@@ -48,6 +58,14 @@ public final class DeviceKey {
   boolean owns(Credential credential) {
     return Arrays.equals(credential.verifyingKey(), signingKey.publicKey())
         && Arrays.equals(credential.dhKey(), dhSecret.blind());
+  }
+
+  DeviceKey with(Inheritance given) {
+    return given.secrets().isEmpty() ? this : new DeviceKey(seed, given);
+  }
+
+  Inheritance inheritance() {
+    return inheritance;
   }
 
   Secret seed() {

@@ -1,7 +1,5 @@
 package harrow.crypto;
 
-import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.Optional;
 
 /**
@@ -45,22 +43,11 @@ public final class FleetKey {
   /** Encrypts it to an X25519 key. Empty if that has low order. */
   Optional<byte[]> sealFor(byte[] publicKey) {
     Secret ephemeral = new Secret(tag("fleet key ephemeral", publicKey));
-    return ephemeral
-        .agree(publicKey)
-        .map(shared -> OneTimeKey.seal(shared.derive(LABEL), new byte[0], signature))
-        .map(
-            sealed -> ByteBuffer.allocate(SEALED_BYTES).put(ephemeral.blind()).put(sealed).array());
+    return OneTimeKey.sealFor(publicKey, ephemeral, LABEL, signature);
   }
 
   static Optional<FleetKey> open(Authority authority, Secret secret, byte[] sealed) {
-    if (sealed.length != SEALED_BYTES) {
-      return Optional.empty();
-    }
-    byte[] body = Arrays.copyOfRange(sealed, Suite.KEY_BYTES, SEALED_BYTES);
-    return secret
-        .agree(Arrays.copyOf(sealed, Suite.KEY_BYTES))
-        .flatMap(shared -> OneTimeKey.open(shared.derive(LABEL), new byte[0], body))
-        .flatMap(encoded -> check(authority, encoded));
+    return OneTimeKey.openWith(secret, LABEL, sealed).flatMap(encoded -> check(authority, encoded));
   }
 
   @Override

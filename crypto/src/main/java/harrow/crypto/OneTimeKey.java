@@ -1,8 +1,10 @@
 package harrow.crypto;
 
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Optional;
 
-/** {@link Aead} under a key that seals only one message. Both methods erase the key. */
+/** {@link Aead} under a key that seals only one message. Using the key erases it. */
 public final class OneTimeKey {
   private OneTimeKey() {}
 
@@ -13,6 +15,26 @@ public final class OneTimeKey {
     cipher.erase();
     key.erase();
     return sealed;
+  }
+
+  /** Encrypts to an X25519 key, by a secret that serves once. Empty if the key has low order. */
+  static Optional<byte[]> sealFor(byte[] publicKey, Secret ephemeral, String label, byte[] plain) {
+    return ephemeral
+        .agree(publicKey)
+        .map(shared -> seal(shared.derive(label), new byte[0], plain))
+        .map(sealed ->
+            ByteBuffer.allocate(Suite.KEY_BYTES + sealed.length)
+                .put(ephemeral.blind())
+                .put(sealed)
+                .array());
+  }
+
+  static Optional<byte[]> openWith(Secret secret, String label, byte[] sealed) {
+    byte[] body =
+        Arrays.copyOfRange(sealed, Math.min(Suite.KEY_BYTES, sealed.length), sealed.length);
+    return secret
+        .agree(Arrays.copyOf(sealed, Suite.KEY_BYTES))
+        .flatMap(shared -> open(shared.derive(label), new byte[0], body));
   }
 
   /** Empty if the message is not authentic. */

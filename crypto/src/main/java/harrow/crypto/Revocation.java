@@ -1,7 +1,10 @@
 package harrow.crypto;
 
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -12,6 +15,9 @@ import java.util.Optional;
  * revocations for one name, only the one of the later generation need be kept.
  */
 public final class Revocation {
+  /** No statement begins so. */
+  private static final byte BATCH = '*';
+
   private final byte[] encoded;
   private final String name;
   private final int generation;
@@ -31,6 +37,31 @@ public final class Revocation {
 
   static Optional<Revocation> parse(byte[] encoded) {
     return Statement.REVOCATION.parse(encoded, fields -> new Revocation(encoded.clone(), fields));
+  }
+
+  /** Many statements in the place of one, for a node to take together. */
+  public static byte[] batchOf(List<byte[]> statements) {
+    ByteBuffer batch =
+        ByteBuffer.allocate(1 + statements.stream().mapToInt(it -> Short.BYTES + it.length).sum());
+    batch.put(BATCH);
+    statements.forEach(each -> batch.putShort((short) each.length).put(each));
+    return batch.array();
+  }
+
+  /** Those of a batch, unchecked. Anything else counts as one statement. */
+  public static List<byte[]> statementsIn(byte[] given) {
+    ByteBuffer in = ByteBuffer.wrap(given);
+    List<byte[]> statements = new ArrayList<>();
+    try {
+      if (in.get() == BATCH) {
+        while (in.hasRemaining()) {
+          statements.add(Statement.getBytes(in, Short.toUnsignedInt(in.getShort())));
+        }
+      }
+    } catch (BufferUnderflowException cutShort) {
+      statements.clear();
+    }
+    return statements.isEmpty() ? List.of(given) : statements;
   }
 
   /** Whom a statement claims to revoke. Its signature is not checked. */

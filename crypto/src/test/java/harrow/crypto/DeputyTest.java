@@ -68,6 +68,19 @@ class DeputyTest {
     assertThat(ca.ledger()).containsEntry("cho", new CertificateAuthority.Entry(1100, false));
   }
 
+  @Test
+  void itsEndIsALossUnlessTheAuthorityHasIssuedTheNameAgain() {
+    var second = ca.appoint(List.of("cho"), List.of("ops-*"), entropy);
+    Revocation end = ca.revoke(warrant);
+    assertThat(Revocation.supersedesOnly(end.generation())).as("only appointed again").isFalse();
+    assertThat(end.covers(second.issue("cho", List.of("ops-1"), entropy).credential())).isFalse();
+
+    var _ = ca.issue("cho", List.of("medics"), entropy);
+    var _ = ca.appoint(List.of("cho"), List.of("ops-*"), entropy);
+    end = ca.revoke(second.warrants().getFirst());
+    assertThat(Revocation.supersedesOnly(end.generation())).as("issued again").isTrue();
+  }
+
   private byte[] credential(Warrant shown, String name, int generation, String grant) {
     KeyRequest request = DeviceKey.create(entropy).request(name);
     return Credential.sign(key, Optional.of(shown), request, generation, List.of(grant)).encode();

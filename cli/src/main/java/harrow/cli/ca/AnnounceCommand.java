@@ -21,7 +21,6 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -104,7 +103,8 @@ final class AnnounceCommand implements Callable<Integer> {
                     objection.set("the node stopped");
                   }
                 });
-        Bypass bypass = new Bypass(socket)) {
+        Bypass bypass = new Bypass(socket);
+        Bypass ownBypass = new Bypass(socket)) {
       Status before = NodeOption.await(client.status());
       if (before.selfRevoked()) {
         throw new IOException(
@@ -126,18 +126,13 @@ final class AnnounceCommand implements Callable<Integer> {
       List<Statement> others = new ArrayList<>(statements);
       others.removeAll(own);
       int taken = 0;
-      long startNs = System.nanoTime();
-      for (int i = 0; i < others.size(); i++) {
-        if (TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs) > DISK_PATIENCE_MS) {
-          // Many short waits add up, as when a deputy is ended.
-          bypass.send(others.stream().skip(i).map(Statement::bytes));
-        }
-        Stream<byte[]> later =
-            Stream.concat(others.stream().skip(i + 1), own.stream()).map(Statement::bytes);
-        taken +=
-            handOver(client, others.get(i), () -> bypass.send(later), objection, say, failures)
-                ? 1
-                : 0;
+      if (others.size() > 1) {
+        // They are then handed over singly too, for the node's verdict on each.
+        bypass.send(others.stream().map(Statement::bytes).toList());
+      }
+      Runnable ifSlow = () -> ownBypass.send(own.stream().map(Statement::bytes).toList());
+      for (Statement statement : others) {
+        taken += handOver(client, statement, ifSlow, objection, say, failures) ? 1 : 0;
       }
       // What the disk refused is in force all the same.
       if (taken > 0

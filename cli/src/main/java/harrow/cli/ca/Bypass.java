@@ -1,19 +1,20 @@
 package harrow.cli.ca;
 
 import harrow.client.Client;
+import harrow.crypto.Revocation;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.stream.Gatherers;
 
 /**
- * Gets revocations past one that waits for the node's disk. A node reads no further request of that
- * client meanwhile, so each goes by a connection of its own. Their answers are not read.
+ * Puts many revocations in force at once. A node reads no further request of a client until it has
+ * saved the last, so each batch goes by a connection of its own. Their answers are not read.
  */
 final class Bypass implements AutoCloseable {
-  /** Half of what a node serves. Overflow shares them, and so waits for one save. */
-  private static final int MAX_CONNECTIONS = 128;
+  /** So many of the longest fit one request. */
+  private static final int BATCH = 512;
 
   private final Path socket;
   private final List<Client> clients = new ArrayList<>();
@@ -23,17 +24,14 @@ final class Bypass implements AutoCloseable {
   }
 
   /** Only the first call does anything. */
-  void send(Stream<byte[]> statements) {
+  void send(List<byte[]> statements) {
     if (!clients.isEmpty()) {
       return;
     }
     try {
-      List<byte[]> all = statements.toList();
-      for (int i = 0; i < all.size(); i++) {
-        if (i < MAX_CONNECTIONS) {
-          clients.add(Client.connect(socket, _ -> {}));
-        }
-        clients.get(i % MAX_CONNECTIONS).revoke(all.get(i));
+      for (List<byte[]> batch : statements.stream().gather(Gatherers.windowFixed(BATCH)).toList()) {
+        clients.add(Client.connect(socket, _ -> {}));
+        clients.getLast().revoke(Revocation.batchOf(batch));
       }
     } catch (IOException _) {
       // The rest are handed over in their turn, and any failure is reported then.

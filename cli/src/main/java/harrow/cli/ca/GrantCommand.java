@@ -57,6 +57,7 @@ final class GrantCommand implements Callable<Integer> {
     PrintWriter say = spec.commandLine().getOut();
     PrintWriter err = spec.commandLine().getErr();
     try (OpenAuthority open = new OpenAuthority(directory, passphrase)) {
+      open.recallIssued(err);
       Credential held = CredentialFiles.loadCredential(file, open.ca().authority());
       Credential wider = open.ca().widen(held, grants);
       if (wider.equals(held)) {
@@ -69,7 +70,7 @@ final class GrantCommand implements Callable<Integer> {
                 .formatted(held.name()));
       }
       open.saveLedger();
-      open.saveIssued(err);
+      open.saveIssued();
       CredentialFiles.replaceCredential(file, wider);
       say.println(wider.name() + " may now join " + String.join(", ", wider.grants()));
       say.println(

@@ -49,15 +49,17 @@ final class IssueCommand implements Callable<Integer> {
     Entropy entropy = Entropy.system();
     List<Identity> issued = new ArrayList<>();
     try (OpenAuthority open = new OpenAuthority(directory, passphrase)) {
+      open.recallAll(spec.commandLine().getErr());
       for (String name : names) {
         Enrolment.requireVacant(enrolment.directoryOf(Names.checkNode(name)));
       }
       for (String name : new LinkedHashSet<>(names)) {
         Enrolment.warnIfEnrolled(open.ca(), name, spec.commandLine().getErr());
+        warnOfItsStore(open.ca(), name);
         issued.add(open.ca().issueInLine(name, enrolment.grants(), entropy));
       }
       open.saveLedger();
-      open.saveIssued(spec.commandLine().getErr());
+      open.saveIssued();
       handOut(open.ca(), issued);
     }
     for (Identity each : issued) {
@@ -66,6 +68,20 @@ final class IssueCommand implements Callable<Integer> {
           .println("issued " + each.name() + " in " + enrolment.directoryOf(each.name()));
     }
     return 0;
+  }
+
+  private void warnOfItsStore(CertificateAuthority ca, String name) {
+    if (ca.ledger().get(name) instanceof CertificateAuthority.Entry last && !last.revoked()) {
+      spec.commandLine()
+          .getErr()
+          .println(
+              "warning: the new key opens the store of %s only if %s; if in doubt, use `harrow ca request --same-key` instead"
+                  .formatted(
+                      name,
+                      ca.isDeputy()
+                          ? "this deputy made the old one"
+                          : "its node, and any deputy that made the old one, had been upgraded"));
+    }
   }
 
   /**

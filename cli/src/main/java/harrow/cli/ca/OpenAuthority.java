@@ -5,6 +5,7 @@ import harrow.crypto.CertificateAuthority;
 import harrow.crypto.CredentialException;
 import harrow.crypto.CredentialFiles;
 import harrow.crypto.TextFiles;
+import harrow.crypto.WarrantFiles;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.channels.FileChannel;
@@ -58,22 +59,38 @@ final class OpenAuthority implements AutoCloseable {
     CredentialFiles.saveLedger(directory, ca);
   }
 
-  /** Adds what has been issued since it was opened to the credentials that it keeps. */
-  void saveIssued(PrintWriter err) throws IOException {
-    if (ca.isDeputy()) {
-      // Only the authority can sign a bundle.
-      return;
-    }
-    Path file = directory.resolve(BundleFiles.ISSUED);
+  /** Reads the credentials that it keeps. It comes before anything is signed. */
+  void recallIssued(PrintWriter err) {
     try {
-      ca.recall(BundleFiles.load(file, ca.authority()));
+      if (!ca.isDeputy()) {
+        ca.recall(BundleFiles.load(directory.resolve(BundleFiles.ISSUED), ca.authority()));
+      }
     } catch (CredentialException e) {
       err.println(
           "warning: "
               + e.getMessage()
               + "; it is begun afresh, and new devices will fetch the earlier credentials from their peers");
     }
-    BundleFiles.save(file, ca.issued());
+  }
+
+  /** The same, with its deputies' warrants: all from which a new key may inherit a store. */
+  void recallAll(PrintWriter err) throws IOException {
+    recallIssued(err);
+    for (String deputy : WarrantFiles.deputiesOf(directory)) {
+      try {
+        ca.recall(WarrantFiles.load(WarrantFiles.ofDeputy(directory, deputy), ca.authority()));
+      } catch (CredentialException e) {
+        err.println("warning: " + e.getMessage() + "; no new key will open its devices' stores");
+      }
+    }
+  }
+
+  /** Adds what has been issued since it was opened to the credentials that it has recalled. */
+  void saveIssued() throws IOException {
+    // Only the authority can sign a bundle.
+    if (!ca.isDeputy()) {
+      BundleFiles.save(directory.resolve(BundleFiles.ISSUED), ca.issued());
+    }
   }
 
   @Override

@@ -167,6 +167,9 @@ final class RevokeCommand implements Callable<Integer> {
 
   private Revoked revoke() throws IOException {
     try (OpenAuthority open = new OpenAuthority(directory, passphrase)) {
+      if (!deputies.isEmpty()) {
+        open.recallIssued(spec.commandLine().getErr());
+      }
       CertificateAuthority ca = open.ca();
       List<Revocation> revocations = new ArrayList<>();
       Map<String, Entry> before = Map.copyOf(ca.ledger());

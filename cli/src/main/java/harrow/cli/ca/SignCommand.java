@@ -2,6 +2,7 @@ package harrow.cli.ca;
 
 import harrow.crypto.Credential;
 import harrow.crypto.CredentialFiles;
+import harrow.crypto.Inheritance;
 import harrow.crypto.KeyRequest;
 import harrow.crypto.Pass;
 import java.io.IOException;
@@ -47,11 +48,14 @@ final class SignCommand implements Callable<Integer> {
       throw new IOException(out + " holds another key: choose another --out");
     }
     try (OpenAuthority open = new OpenAuthority(directory, passphrase)) {
+      open.recallAll(spec.commandLine().getErr());
       Enrolment.warnIfEnrolled(open.ca(), request.name(), spec.commandLine().getErr());
+      Inheritance inheritance = open.ca().inheritanceOf(request.name());
       Credential credential = open.ca().sign(request, enrolment.grants());
       open.saveLedger();
-      open.saveIssued(spec.commandLine().getErr());
+      open.saveIssued();
       CredentialFiles.saveCredential(out, credential, open.ca().authority());
+      inheritance.save(out, credential);
       if (open.ca().passFor(request, credential).orElse(null) instanceof Pass pass) {
         pass.save(out);
       }

@@ -162,6 +162,10 @@ class AnnounceIT {
       while (!atAna.status().get("revoked").toString().contains("thief")) {
         Thread.sleep(50);
       }
+      // Both are in force before the command has lost its patience.
+      for (int look = 0; look < 100 && !Files.readString(output).contains("waiting"); look++) {
+        Thread.sleep(50);
+      }
       assertThat(output).content().contains("waiting for ana's disk");
     }
   }
@@ -203,6 +207,27 @@ class AnnounceIT {
         Thread.sleep(50);
       }
       assertThat(socket.mostDelays()).isLessThan(99);
+    }
+  }
+
+  /** Not even the first save ends, and the files are more than a node serves clients. */
+  @Test
+  void noFileWaitsForAnothersSave() throws Exception {
+    List<String> line = new ArrayList<>(List.of(machine.launcher, "ca", "announce"));
+    for (int i = 0; i < 600; i++) {
+      Path file = directory.resolve("lost-" + i + ".revocation");
+      CredentialFiles.saveRevocation(file, machine.ca().revoke("lost-" + i, 0));
+      line.add(file.toString());
+    }
+    line.add("--socket=" + ana.socket);
+    try (Line atAna = ana.start().connect()) {
+      assertThat(machine.run("", "mkfifo", ana.home + "/revocations").status()).isZero();
+      machine.start(directory.resolve("output"), line.toArray(String[]::new));
+
+      for (int look = 0; look < 200 && atAna.status().get("revoked").size() < 600; look++) {
+        Thread.sleep(100);
+      }
+      assertThat(atAna.status().get("revoked").size()).isEqualTo(600);
     }
   }
 

@@ -224,8 +224,10 @@ final class StoreDesk implements Bulk.Listener {
     if (latest != revoked) {
       revoked = latest;
       authors.revoke(latest);
+      Map<String, Integer> lost = bulk.lost();
       store.write(
           replicas -> {
+            replicas.lose(lost);
             replicas.revoke(latest);
             return true;
           },

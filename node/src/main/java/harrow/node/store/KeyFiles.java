@@ -17,35 +17,57 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
-/** Two copies of a {@link StoreKey}, by which a device that is issued again finds its store. */
+/**
+ * The store's secret under each {@link StoreKey}, by which a device that is issued again finds its
+ * store: two copies for itself, and one for its next key.
+ */
 final class KeyFiles {
+  private record KeyFile(Path path, StoreKey key) {}
+
   /** Whoever takes it erases it. */
   final Secret secret;
 
-  private final Identity device;
+  private final StoreKey ownKey;
   private final byte[] wrapped;
-  private final List<Path> files;
-  private List<Path> unwritten = List.of();
+  private final List<KeyFile> own;
+  private final List<KeyFile> inherited;
+  private final Path heirsFile;
+  private final byte[] forHeir;
+  private final Map<Path, byte[]> unwritten = new LinkedHashMap<>();
 
   KeyFiles(Path directory, Identity device) {
-    this.device = device;
-    String name = StoreKey.nameFor(device);
-    files = List.of(directory.resolve(name + ".key"), directory.resolve(name + ".key-copy"));
+    ownKey = StoreKey.of(device);
+    own = copiesIn(directory, ownKey);
+    inherited =
+        StoreKey.inheritedBy(device).stream()
+            .flatMap(key -> copiesIn(directory, key).stream())
+            .toList();
     secret =
-        files.stream()
+        Stream.concat(own.stream(), inherited.stream())
             .flatMap(file -> readIfAble(file).stream())
             .findFirst()
             .orElseGet(device::storageSecret);
-    wrapped = StoreKey.wrap(device, secret);
+    wrapped = ownKey.wrap(secret);
+    StoreKey heirs = StoreKey.forHeirOf(device);
+    heirsFile = copiesIn(directory, heirs).getFirst().path;
+    forHeir = heirs.wrap(secret);
   }
 
-  private Optional<Secret> readIfAble(Path file) {
+  private static List<KeyFile> copiesIn(Path directory, StoreKey key) {
+    return Stream.of(".key", ".key-copy")
+        .map(suffix -> new KeyFile(directory.resolve(key.name() + suffix), key))
+        .toList();
+  }
+
+  private static Optional<Secret> readIfAble(KeyFile file) {
     try {
       return read(file);
     } catch (IOException _) {
@@ -53,9 +75,9 @@ final class KeyFiles {
     }
   }
 
-  private Optional<Secret> read(Path file) throws IOException {
+  private static Optional<Secret> read(KeyFile file) throws IOException {
     try {
-      return StoreKey.unwrap(device, Files.readAllBytes(file));
+      return file.key.unwrap(Files.readAllBytes(file.path));
     } catch (NoSuchFileException _) {
       return Optional.empty();
     }
@@ -63,39 +85,61 @@ final class KeyFiles {
 
   /** Throws a {@link StorageFailure} unless the next start will come to the same secret. */
   void check() {
-    List<Path> lacking = new ArrayList<>();
-    IOException unreadable = null;
+    unwritten.clear();
+    StorageFailure unreadable = null;
     boolean found = false;
-    for (Path file : files) {
+    for (KeyFile file : Stream.concat(own.stream(), inherited.stream()).toList()) {
+      if (found && !own.contains(file)) {
+        break;
+      }
       try {
-        if (!(read(file).orElse(null) instanceof Secret held)) {
-          lacking.add(file);
-          continue;
-        }
-        found = Arrays.equals(StoreKey.wrap(device, held), wrapped);
-        held.erase();
-        if (!found) {
-          throw new StorageFailure(
-              "the store's key " + file + " has come since the start; restart this node", null);
+        if (holdsSecret(file)) {
+          found = true;
+        } else if (own.contains(file)) {
+          unwritten.put(file.path, wrapped);
         }
       } catch (IOException e) {
-        unreadable = e;
+        unreadable =
+            new StorageFailure(
+                "the store's key " + file.path + " cannot be read; check its owner and its disk",
+                e);
       }
     }
     if (!found && unreadable != null) {
-      throw new StorageFailure(
-          "the store's key " + files.getFirst() + " cannot be read; check its owner and its disk",
-          unreadable);
+      throw unreadable;
     }
-    unwritten = lacking;
+    if (!isLeftForHeir()) {
+      unwritten.put(heirsFile, forHeir);
+    }
+  }
+
+  private boolean holdsSecret(KeyFile file) throws IOException {
+    if (!(read(file).orElse(null) instanceof Secret held)) {
+      return false;
+    }
+    boolean isSame = Arrays.equals(ownKey.wrap(held), wrapped);
+    held.erase();
+    if (!isSame) {
+      throw new StorageFailure(
+          "the store's key " + file.path + " has come since the start; restart this node", null);
+    }
+    return true;
+  }
+
+  private boolean isLeftForHeir() {
+    try {
+      return Arrays.equals(Files.readAllBytes(heirsFile), forHeir);
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   /** Writes any that is missing or damaged. One that fails is tried again at the next call. */
   void save() {
-    unwritten = unwritten.stream().filter(file -> !write(file)).toList();
+    unwritten.entrySet().removeIf(each -> write(each.getKey(), each.getValue()));
   }
 
-  private boolean write(Path file) {
+  private static boolean write(Path file, byte[] wrapped) {
     var ownerOnly =
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
     try (FileChannel out =

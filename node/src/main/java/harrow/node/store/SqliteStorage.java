@@ -7,7 +7,9 @@ import harrow.crypto.Identity;
 import harrow.protocol.store.GroupStorage;
 import harrow.protocol.store.Storage;
 import harrow.protocol.store.StorageFailure;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Consumer;
@@ -97,9 +99,30 @@ public final class SqliteStorage implements Storage, AutoCloseable {
     }
   }
 
+  private void warnOfOtherStores() {
+    Path own = database.file();
+    if (own.resolveSibling("").toFile().list() instanceof String[] names) {
+      Arrays.stream(names)
+          .filter(name -> name.matches("\\p{XDigit}{16}\\.db") && !own.endsWith(name))
+          .forEach(name ->
+              warn.accept(
+                  own.resolveSibling(name)
+                      + " is sealed under another key, so its messages and values are NOT in use."
+                      + " To keep them, put the earlier credentials back, as docs/enrolment.md says."
+                      + " Otherwise delete that file"));
+    }
+  }
+
   private void checkKey() {
     if (checkedReplacements != database.replacements()) {
       keyFiles.check();
+      if (Files.exists(database.file())) {
+        // An earlier version may have made it, and this run may write nothing.
+        keyFiles.save();
+      }
+      if (checkedReplacements < 0) {
+        warnOfOtherStores();
+      }
       checkedReplacements = database.replacements();
     }
   }

@@ -57,6 +57,22 @@ class ReissueTest extends KeptCamp {
   }
 
   @Test
+  void evenFromAHolderThatHearsOfTheLossOnlyWithTheEnd() {
+    var deputy = camp.ca.appoint(List.of("bo"), GRANTS, camp.entropy);
+    send(ana, "order");
+    bo.kill();
+    Node again = camp.node("bo");
+    var lost = Map.of("bo", deputy.revoke("bo").generation());
+    List.of(ana, again).forEach(node -> node.replicas.lose(lost));
+    end(deputy, ana, again);
+
+    meet(List.of(ana, again), List.of());
+    camp.link(again, ana);
+    camp.settle();
+    assertThat(told(again)).containsExactly("gap [ana]");
+  }
+
+  @Test
   void whatItSignedUnderItsDeputyStandsIfItKeepsItsKey() {
     Node di = camp.node(camp.ca.issue("di", GRANTS, Entropy.seeded(7)), 0);
     var deputy = camp.ca.appoint(List.of("di"), GRANTS, camp.entropy);
@@ -93,6 +109,125 @@ class ReissueTest extends KeptCamp {
     second.kill();
     var _ = camp.ca.revoke("di");
     assertThat(issueDi().values()).isEmpty();
+  }
+
+  /** The authority knows no more of such a key than of one that an earlier version made. */
+  @Test
+  void andOneOfAKeyThatTheDeviceMade() {
+    Node first = camp.node("di");
+    first.put("ford", "closed");
+    first.kill();
+    var _ = camp.ca.issueInLine("di", GRANTS, camp.entropy);
+
+    assertThat(issueDi().values()).containsEntry("ford", "closed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 8})
+  void andOneOfAKeyThatADeputyMade(int replacements) {
+    var deputy = camp.ca.appoint(List.of("di"), GRANTS, camp.entropy);
+    for (int i = 0; i < replacements; i++) {
+      var _ = deputy.revoke(deputy.issueInLine("di", GRANTS, camp.entropy).credential());
+    }
+    Node first = camp.node(deputy.issueInLine("di", GRANTS, camp.entropy), 0);
+    first.put("ford", "closed");
+    first.kill();
+
+    assertThat(issueDi().values()).containsEntry("ford", "closed");
+  }
+
+  @Test
+  @OpenBug(id = "B520", failsWith = "closed")
+  void andSoDoesADeputysKey() {
+    Node first = issueDi();
+    first.put("ford", "closed");
+    first.kill();
+    var deputy = camp.ca.appoint(List.of("di"), GRANTS, camp.entropy);
+
+    assertThat(camp.node(deputy.issueInLine("di", GRANTS, camp.entropy), 0).values())
+        .containsEntry("ford", "closed");
+  }
+
+  @Test
+  void anEarlierVersionsStoreNeedOnlyHaveBeenOpened() throws IOException {
+    Node first = leaveAnEarlierVersionsStore();
+    camp.node(first.identity, 0).kill();
+
+    Node second = issueDi();
+    assertThat(second.values()).containsEntry("ford", "closed");
+    assertThat(second.warnings).isEmpty();
+  }
+
+  @Test
+  void orElseTheNodeSaysThatItCannotOpenIt() throws IOException {
+    Node first = leaveAnEarlierVersionsStore();
+
+    Node second = issueDi();
+    assertThat(second.warnings).singleElement().asString().contains("another key");
+    second.put("road", "open");
+    second.kill();
+    removeKeyFilesOf(second);
+    assertThat(camp.node(first.identity, 0).values()).containsEntry("ford", "closed");
+  }
+
+  private Node leaveAnEarlierVersionsStore() throws IOException {
+    Node first = issueDi();
+    first.put("ford", "closed");
+    first.kill();
+    removeKeyFilesOf(first);
+    return first;
+  }
+
+  private static void removeKeyFilesOf(Node node) throws IOException {
+    try (var files = Files.walk(node.home)) {
+      for (Path file : files.filter(each -> each.toString().contains(".key")).toList()) {
+        Files.delete(file);
+      }
+    }
+  }
+
+  /** Cy, like a node of an earlier version, cannot tell the deputy's end from a loss. */
+  @Test
+  void aMemberThatWasAwayClearsNoneOfItsValues() {
+    Node di = camp.node(camp.ca.issue("di", GRANTS, Entropy.seeded(7)), 0);
+    var deputy = camp.ca.appoint(List.of("di"), GRANTS, camp.entropy);
+    for (int i = 0; i < 20; i++) {
+      di.put("ford-" + i, "closed");
+    }
+    camp.link(di, ana, cy);
+    camp.settle();
+    di.kill();
+    ana.put("ford-0", "open");
+    Node again = camp.node(camp.ca.issue("di", GRANTS, Entropy.seeded(7)), 0);
+    meet(List.of(ana, again), List.of());
+    camp.settle();
+    camp.link(again, ana);
+    camp.settle();
+    again.kill();
+
+    end(deputy, ana, cy);
+    camp.settle();
+    camp.link(ana, cy);
+    camp.settle();
+
+    assertThat(ana.values()).hasSize(20).containsEntry("ford-0", "open").isEqualTo(cy.values());
+  }
+
+  @Test
+  @OpenBug(id = "B432", failsWith = "size")
+  void norIfItHasYetToSignThemAgain() {
+    Node di = camp.node(camp.ca.issue("di", GRANTS, Entropy.seeded(7)), 0);
+    var deputy = camp.ca.appoint(List.of("di"), GRANTS, camp.entropy);
+    di.put("ford", "closed");
+    camp.link(di, ana);
+    camp.settle();
+    di.kill();
+    var _ = camp.ca.issue("di", GRANTS, Entropy.seeded(7));
+
+    end(deputy, ana);
+    camp.settle();
+
+    assertThat(ana.values()).hasSize(1);
   }
 
   @Test

@@ -76,6 +76,9 @@ public interface Bulk {
   /** The highest revoked generation of each name. It is the same object until that changes. */
   Map<String, Integer> revoked();
 
+  /** The same for those that were revoked as lost (R8). It changes only with {@link #revoked}. */
+  Map<String, Integer> lost();
+
   /**
    * It is the same object until something changes, and {@link Belonging#UNKNOWN} outside the group.
    */

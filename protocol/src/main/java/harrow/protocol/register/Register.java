@@ -2,7 +2,6 @@ package harrow.protocol.register;
 
 import harrow.crypto.Credential;
 import harrow.crypto.Hash;
-import harrow.crypto.Revocation;
 import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.station.Agenda;
@@ -307,9 +306,7 @@ final class Register {
 
   /** A device that was issued again before its deputy's end still belongs, though it may be off. */
   private boolean isRevoked(CredentialName credential) {
-    return isVoid(credential)
-        && !Revocation.supersedesOnly(
-            station.revocations.generations().getOrDefault(credential.device(), 0));
+    return station.revocations.isLost(credential.device(), credential.generation());
   }
 
   private boolean isVoid(CredentialName credential) {

@@ -261,12 +261,20 @@ public final class RevocationExchange {
     }
   }
 
-  /** Takes statements up to the first that is forged, and returns whether none was. */
-  public boolean learn(List<byte[]> statements, @Nullable Link source) {
+  /**
+   * Takes statements, and returns whether none was forged. A peer's are taken only up to the first
+   * that is (R5). An operator's, which have no source, may come in batches.
+   */
+  public boolean learn(List<byte[]> given, @Nullable Link source) {
+    List<byte[]> statements =
+        source != null
+            ? given
+            : given.stream().flatMap(each -> Revocation.statementsIn(each).stream()).toList();
     List<byte[]> news = new ArrayList<>();
-    Revocations.Verdict verdict = Revocations.Verdict.KNOWN;
-    for (int i = 0; i < statements.size() && verdict != Revocations.Verdict.FORGED; i++) {
-      verdict = known.offer(statements.get(i));
+    boolean areTrue = true;
+    for (int i = 0; i < statements.size() && (areTrue || source == null); i++) {
+      Revocations.Verdict verdict = known.offer(statements.get(i));
+      areTrue &= verdict != Revocations.Verdict.FORGED;
       if (verdict == Revocations.Verdict.NEW) {
         news.add(statements.get(i));
       }
@@ -276,7 +284,7 @@ public final class RevocationExchange {
       enforce.run();
       releaseThoseCaughtUpWith();
     }
-    return verdict != Revocations.Verdict.FORGED;
+    return areTrue;
   }
 
   private void announce(List<byte[]> news, @Nullable Link source) {

@@ -14,9 +14,14 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The newest revocation known for each name. The authority bounds the names. */
+/**
+ * The newest revocation known for each name, and its newest as lost if that is another (R8). The
+ * authority bounds the names.
+ */
 public final class Revocations {
   /** What came of offering a statement. */
   public enum Verdict {
@@ -32,6 +37,7 @@ public final class Revocations {
 
   private final Authority authority;
   private final Map<String, Revocation> byName = new TreeMap<>();
+  private final Map<String, Revocation> losses = new TreeMap<>();
   private final Map<Long, Revocation> byFingerprint = new TreeMap<>();
 
   /** The fingerprints of true statements that later ones cover. */
@@ -56,21 +62,41 @@ public final class Revocations {
       return Verdict.FORGED;
     }
     Revocation revocation = checked.get();
-    if (byName.get(revocation.name()) instanceof Revocation held && !revocation.supersedes(held)) {
+    List<Revocation> before = heldFor(revocation.name()).toList();
+    keep(revocation);
+    List<Revocation> after = heldFor(revocation.name()).toList();
+    if (after.equals(before)) {
       if (outdated.size() < MAX_OUTDATED) {
         outdated.add(fingerprint);
       }
       return Verdict.KNOWN;
     }
-    Revocation superseded = byName.put(revocation.name(), revocation);
-    if (superseded != null) {
-      byFingerprint.remove(fingerprintOf(superseded.encode()));
-    }
+    before.stream()
+        .filter(each -> !after.contains(each))
+        .forEach(each -> byFingerprint.remove(fingerprintOf(each.encode())));
     byFingerprint.put(fingerprint, revocation);
     digest = null;
     generations = null;
     saved = false;
     return Verdict.NEW;
+  }
+
+  private void keep(Revocation revocation) {
+    BinaryOperator<Revocation> later = (held, next) -> next.supersedes(held) ? next : held;
+    byName.merge(revocation.name(), revocation, later);
+    if (!Revocation.supersedesOnly(revocation.generation())) {
+      losses.merge(revocation.name(), revocation, later);
+    }
+  }
+
+  private Stream<Revocation> heldFor(String name) {
+    return Stream.concat(Stream.ofNullable(losses.get(name)), Stream.ofNullable(byName.get(name)))
+        .distinct();
+  }
+
+  /** Whether the device that had that credential is out for good, and not just issued again. */
+  public boolean isLost(String name, int generation) {
+    return losses.get(name) instanceof Revocation loss && generation <= loss.generation();
   }
 
   public boolean covers(String name, int generation) {
@@ -79,7 +105,7 @@ public final class Revocations {
   }
 
   public List<byte[]> statements() {
-    return byName.values().stream().map(Revocation::encode).toList();
+    return byName.keySet().stream().flatMap(this::heldFor).map(Revocation::encode).toList();
   }
 
   /** The statements of those fingerprints that are known here. */
@@ -111,7 +137,7 @@ public final class Revocations {
   }
 
   public int count() {
-    return byName.size();
+    return byFingerprint.size();
   }
 
   public List<String> names() {
@@ -121,11 +147,20 @@ public final class Revocations {
   /** Every status shares it until it changes, since the list can be long. */
   public Map<String, Integer> generations() {
     if (generations == null) {
-      Map<String, Integer> last = new LinkedHashMap<>();
-      byName.forEach((name, revocation) -> last.put(name, revocation.generation()));
-      generations = Collections.unmodifiableMap(last);
+      generations = generationsOf(byName);
     }
     return generations;
+  }
+
+  /** The last generation of each name that was revoked as lost. */
+  public Map<String, Integer> losses() {
+    return generationsOf(losses);
+  }
+
+  private static Map<String, Integer> generationsOf(Map<String, Revocation> revocations) {
+    Map<String, Integer> last = new LinkedHashMap<>();
+    revocations.forEach((name, revocation) -> last.put(name, revocation.generation()));
+    return Collections.unmodifiableMap(last);
   }
 
   /** Whether nothing has been learned since {@link #saved}. */

@@ -15,6 +15,7 @@ public final class Authors {
   private final Authority authority;
   private final Map<ByteBuffer, Credential> checked = new HashMap<>();
   private Map<String, Integer> revoked = Map.of();
+  private Map<String, Integer> lost = Map.of();
 
   public Authors(Authority authority) {
     this.authority = authority;
@@ -23,6 +24,15 @@ public final class Authors {
   /** Takes the highest revoked generation of each name. */
   public void revoke(Map<String, Integer> generations) {
     revoked = generations;
+  }
+
+  void lose(Map<String, Integer> generations) {
+    lost = generations;
+  }
+
+  /** Or -1. */
+  int lastLost(String name) {
+    return lost.getOrDefault(name, -1);
   }
 
   Map<String, Integer> revoked() {

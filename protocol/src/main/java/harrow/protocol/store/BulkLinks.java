@@ -142,6 +142,11 @@ public final class BulkLinks implements Service, Bulk {
   }
 
   @Override
+  public Map<String, Integer> lost() {
+    return station.revocations.losses();
+  }
+
+  @Override
   public Belonging belonging(String name) {
     return groups.apply(name) instanceof Group group ? group.belonging() : Belonging.UNKNOWN;
   }

@@ -25,4 +25,11 @@ public record Held(SignedRecord record, Credential author, long bornUs) {
   LiveRecord toLive(long nowUs) {
     return new LiveRecord(ageMs(nowUs), author.encode(), record);
   }
+
+  /** Its key and payload, for the rest of its life. */
+  Draft whatIsLeftAt(long nowUs, boolean clears) {
+    Draft was = record.draft();
+    long leftS = was.expires() ? Math.ceilDiv(dueUs() - nowUs, SECOND) : Draft.FOR_EVER;
+    return new Draft(was.key(), was.payload(), clears, leftS);
+  }
 }

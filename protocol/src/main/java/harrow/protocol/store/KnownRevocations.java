@@ -54,12 +54,15 @@ final class KnownRevocations {
   }
 
   /**
-   * The last generation that it has known to be revoked as lost, or -1. A deputy's end hides that.
+   * The last generation that it has known to be revoked as lost, or -1. Only its note may be left,
+   * if an earlier version dropped the statement at a deputy's end.
    */
   long lastLost(String device) {
-    return records.shelf.note(NoteKinds.LOSS, idOf(device, 0)) instanceof byte[] note
-        ? new Reader(note).number()
-        : -1;
+    return Math.max(
+        records.authors.lastLost(device),
+        records.shelf.note(NoteKinds.LOSS, idOf(device, 0)) instanceof byte[] note
+            ? new Reader(note).number()
+            : -1);
   }
 
   private long idOf(String device) {

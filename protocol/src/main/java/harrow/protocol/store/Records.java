@@ -27,6 +27,7 @@ final class Records {
   final KnownRevocations revocations = new KnownRevocations(this);
 
   final Successors successors = new Successors(this);
+  final Renewals renewals = new Renewals(this);
   final Overwritten overwritten;
   private final RevokedValues revoked;
   private final Replicas.Context context;
@@ -149,6 +150,11 @@ final class Records {
     }
     store(slotOf(held.record()), held, replaced);
     return held;
+  }
+
+  /** Signs and stores a record that no client has asked for. */
+  void restate(Content content) {
+    cleared |= merge(sign(content));
   }
 
   /** Stores a record if it beats what its slot holds, and returns whether it did. */
@@ -323,6 +329,7 @@ final class Records {
     if (!committed) {
       savedClock.onRollback();
       revocations.onRollback();
+      renewals.onRollback();
     }
     boolean wasChanged = changed;
     changed = false;

@@ -272,7 +272,7 @@ public final class Replica {
       return Math.min(restUntilUs, exchange.advance(true, false));
     }
     records.savedClock.load();
-    boolean isDropping = dropRevoked();
+    boolean isDropping = dropRevoked() || (failure == null && records.renewals.advance());
     long expiryUs = records.shelf.nextDueUs();
     if (nowUs >= Math.max(expiryUs, sweepUs)) {
       expiryUs = records.expire();

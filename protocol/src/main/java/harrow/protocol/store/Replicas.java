@@ -168,6 +168,11 @@ public final class Replicas {
     return tended;
   }
 
+  /** Takes the highest generation of each name that was lost, ahead of {@link #revoke}. */
+  public void lose(Map<String, Integer> generations) {
+    context.authors.lose(generations);
+  }
+
   /** Takes the highest revoked generation of each name. */
   public void revoke(Map<String, Integer> generations) {
     context.authors.revoke(generations);

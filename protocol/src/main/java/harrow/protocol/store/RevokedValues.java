@@ -1,7 +1,5 @@
 package harrow.protocol.store;
 
-import static harrow.protocol.station.Agenda.SECOND;
-
 import harrow.crypto.Credential;
 import harrow.protocol.api.Payload;
 import harrow.protocol.wire.Reader;
@@ -111,9 +109,7 @@ final class RevokedValues {
             // The clearing's author did not know that this device has outlasted its deputy.
             || (putUs == top.voidUs() && top.device().equals(own.author().name()))
             || records.revocations.knownSinceUs(top.device()) < putUs;
-    long leftS =
-        was.expires() ? Math.ceilDiv(own.dueUs() - records.nowUs(), SECOND) : Draft.FOR_EVER;
     return (stands ? StandIn.restored(putUs) : new StandIn(top.device(), top.voidUs(), putUs))
-        .at(timeUs + 1, new Draft(was.key(), was.payload(), !stands, leftS));
+        .at(timeUs + 1, own.whatIsLeftAt(records.nowUs(), !stands));
   }
 }

@@ -1,0 +1,50 @@
+package harrow.crypto;
+
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** What opens the stores of a device's earlier keys, the latest first. See {@link StoreKey}. */
+public record Inheritance(List<Secret> secrets) {
+  static final Inheritance NONE = new Inheritance(List.of());
+
+  private static final String FILE = "inheritance";
+  private static final String KIND = "inheritance-1";
+
+  /** Overflow leaves out the oldest. */
+  static final int MAX_SECRETS = 32;
+
+  /** The file holds no secret, since it is encrypted to that credential's key. */
+  public void save(Path directory, Credential heir) throws CredentialException {
+    if (secrets.isEmpty()) {
+      return;
+    }
+    ByteBuffer plain = ByteBuffer.allocate(secrets.size() * Secret.BYTES);
+    secrets.forEach(each -> each.lend(plain::put));
+    byte[] sealed =
+        OneTimeKey.sealFor(heir.dhKey(), Secret.random(Entropy.system()), KIND, plain.array())
+            .orElseThrow(() -> new CredentialException(heir.name() + " has an unusable key"));
+    Arrays.fill(plain.array(), (byte) 0);
+    TextFiles.writeLine(directory.resolve(FILE), KIND, sealed, TextFiles.PUBLIC);
+  }
+
+  /** There is none if the file is left over from another key. */
+  static Inheritance load(Path directory, DeviceKey key) throws CredentialException {
+    Path file = directory.resolve(FILE);
+    if (!Files.exists(file)) {
+      return NONE;
+    }
+    byte[] plain =
+        OneTimeKey.openWith(key.dhSecret(), KIND, TextFiles.readLine(file, KIND))
+            .orElse(new byte[0]);
+    List<Secret> secrets = new ArrayList<>();
+    for (int end = Secret.BYTES; end <= plain.length; end += Secret.BYTES) {
+      secrets.add(new Secret(Arrays.copyOfRange(plain, end - Secret.BYTES, end)));
+    }
+    Arrays.fill(plain, (byte) 0);
+    return new Inheritance(secrets);
+  }
+}
