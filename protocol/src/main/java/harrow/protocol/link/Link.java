@@ -453,6 +453,11 @@ public final class Link implements Channel {
     return path.courierRate();
   }
 
+  /** The same, or half of what its site has measured or declared (L18) if that is more. */
+  public double peerExpectedRate() {
+    return Math.max(peerRate(), path.peerExpectedRate());
+  }
+
   /** Whether a stream has begun in either direction since the last reset. */
   public boolean isInUse() {
     return stream.isInUse();

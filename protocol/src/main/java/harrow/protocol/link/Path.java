@@ -417,6 +417,10 @@ final class Path implements Outbound.Fates {
     return means.gapUs() > 0 ? said : Math.max(said / 4, Math.min(said, controller().knownRate()));
   }
 
+  double peerExpectedRate() {
+    return means.expected();
+  }
+
   long peerGapUs() {
     return isFar() ? Math.min(means.gapUs(), SECOND) : 0;
   }

@@ -98,9 +98,9 @@ public final class RootHandover {
     int far = 0;
     for (Tree.Child child : tree.children()) {
       far += child.link.isFar() ? 1 : 0;
-      if (child.link.isFar() && !child.link.isSuspect() && child.link.peerRate() > most) {
+      if (child.link.isFar() && !child.link.isSuspect() && child.link.peerExpectedRate() > most) {
         best = child.link;
-        most = best.peerRate();
+        most = best.peerExpectedRate();
       }
     }
     // With one far child this uplink carries one copy, wherever the root is.

@@ -11,9 +11,17 @@ import org.junit.jupiter.api.Test;
 /** T1: five sites have uplinks of 128 kbit/s, which nobody has declared. */
 class RootHandoverTest {
   private final Camp camp = new Camp(5, 1);
+  private int ampleRate = 5_000_000;
 
   @Test
   void theRootMovesStraightToTheOneThatIsAmpleAfterAll() {
+    assertThat(rootsAfterAJoin(3)).containsExactly(camp.nodes.get(3));
+  }
+
+  /** B1052: a site that had met no limit was believed for a quarter of what it had measured. */
+  @Test
+  void soItDoesIfThatHasFourMegabits() {
+    ampleRate = 500_000;
     assertThat(rootsAfterAJoin(3)).containsExactly(camp.nodes.get(3));
   }
 
@@ -35,7 +43,7 @@ class RootHandoverTest {
   /** The root's uplink proves thin by what it sends to the busy group. */
   private List<Camp.Node> rootsAfterAJoin(int ample, String busy) {
     for (Camp.Node node : camp.nodes) {
-      node.uplinkRate = camp.nodes.indexOf(node) == ample ? 5_000_000 : 16_000;
+      node.uplinkRate = camp.nodes.indexOf(node) == ample ? ampleRate : 16_000;
     }
     for (Camp.Node node : camp.nodes.subList(0, 4)) {
       node.join();
