@@ -1,11 +1,12 @@
-# B814: in a merge, a member can crowd out a leaver's signature (open)
+# B814: in a merge, a member could crowd out a leaver's signature
 
 **Found by** a model that read the list of limits, and doubted this one.
 
-**How it shows.** A polite leave is told as a `gap`.
+**How it showed.** A polite leave was told as a `gap`.
 
-**Cause.** An answer carries 64 signatures, and `Tally` keeps the first. A parent cannot check those of another view.
+**Cause.** An answer carries 64 signatures, and `Tally` kept the first. A parent cannot check those of another view.
 
-**Why it is open.** No fix was built. Equal shares for each view would not do, since a liar can invent views. The error is on the safe side.
+**Fix.** It takes them from its branches in turn, and within a branch from its views in turn. Shares for views alone would not do, since a liar can invent views.
+A parent holds up to 64 for each child until it answers. A liar can still fill its own share, so a leave of dozens at once overflows sooner.
 
-**Test.** `TallyTest`, which is expected to fail.
+**Test.** `TallyTest`.

@@ -136,12 +136,12 @@ public final class Credential {
 
   /** Whether it {@link #follows} that one, for the same name and keys, and takes no grant away. */
   public boolean widens(Credential earlier) {
-    return isLaterOfSameDevice(earlier) && grantsAllOf(earlier);
+    return follows(earlier.generation) && hasKeysOf(earlier) && grantsAllOf(earlier);
   }
 
-  /** The same, whatever their grants. A restored authority can give the wider the lower number. */
+  /** Whatever their grants: a restored authority can give the wider the lower number. */
   public boolean isLaterOfSameDevice(Credential earlier) {
-    return follows(earlier.generation) && hasKeysOf(earlier);
+    return generation > earlier.generation && hasKeysOf(earlier);
   }
 
   public boolean hasKeysOf(Credential other) {

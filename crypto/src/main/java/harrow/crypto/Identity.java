@@ -114,9 +114,11 @@ public final class Identity {
     return this;
   }
 
-  /** The identity under that credential if it widens this one's, and otherwise as it is. */
+  /**
+   * The identity under that credential if it is a later one with all its grants, or else as it is.
+   */
   public Identity under(Credential other) {
-    return other.widens(credential)
+    return other.isLaterOfSameDevice(credential) && other.grantsAllOf(credential)
         ? new Identity(key, other, authority, pass, peers, List.of())
         : this;
   }

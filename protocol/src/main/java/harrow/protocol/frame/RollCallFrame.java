@@ -209,8 +209,8 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
           Stream.concat(leaves.stream(), other.leaves.stream()).distinct().toList());
     }
 
-    public Holding withLeavesUpTo(int most) {
-      return new Holding(view, floor, cut, departed, history, leaves.stream().limit(most).toList());
+    public Holding withLeaves(List<SignedLeave> others) {
+      return new Holding(view, floor, cut, departed, history, others);
     }
 
     void write(Writer out) {

@@ -140,6 +140,11 @@ final class SessionHost implements Sessions.Host {
   }
 
   @Override
+  public boolean hasPeerAt(Address address) {
+    return peers.at(address) instanceof Link link && link.credential() != null && !link.isRevoked();
+  }
+
+  @Override
   public boolean isStarved() {
     return Starvation.isShownBy(station.agenda.pressure());
   }

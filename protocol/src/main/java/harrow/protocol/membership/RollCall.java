@@ -244,9 +244,7 @@ final class RollCall {
     }
     OptionalInt slot = fold.add(answer.blinded());
     require(slot.isPresent(), "a key of low order, or another child's");
-    for (int i = 0; i < holdings.size(); i++) {
-      tally.add(views.takeLeavesFrom(holdings.get(i)), members.get(i));
-    }
+    tally.addBranch(holdings.stream().map(views::takeLeavesFrom).toList(), members);
     listedBy.put(child, members.stream().flatMap(List::stream).toList());
     branches.add(
         new Branch(
@@ -345,8 +343,7 @@ final class RollCall {
     answered = true;
     awaited.stream().filter(child -> !child.isSuspect()).forEach(silent::add);
     awaited.clear();
-    tally.makeRoomForLeaves(mine.leaves().size());
-    tally.add(mine, List.of(me));
+    tally.addOwn(mine, me);
   }
 
   /** T14: whether a branch was left out for want of room. */

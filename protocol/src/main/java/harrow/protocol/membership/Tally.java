@@ -1,5 +1,9 @@
 package harrow.protocol.membership;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
+
 import harrow.protocol.frame.Receipts;
 import harrow.protocol.frame.RollCallFrame;
 import harrow.protocol.frame.RollCallFrame.Holding;
@@ -15,6 +19,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Who has answered in a subtree, by the view that they come from. */
 final class Tally {
@@ -25,32 +31,62 @@ final class Tally {
     Count(Holding holding) {
       this.holding = holding;
     }
+
+    Holding holdingWith(Map<Long, List<SignedLeave>> leaves) {
+      return holding.withLeaves(leaves.getOrDefault(holding.view(), List.of()));
+    }
   }
 
   private final Map<Long, Count> byView = new LinkedHashMap<>();
   private int size;
-  private int roomForLeaves = SignedLeave.MOST;
 
+  /** They are of other views, and so cannot be checked here. */
+  private final List<List<Leave>> leavesByBranch = new ArrayList<>();
+
+  private List<Leave> ownLeaves = List.of();
+
+  private record Leave(long view, SignedLeave signed) {}
+
+  /** A branch whose members all come from one view. */
   void add(Holding holding, List<Member> members) {
-    Count count =
-        byView.computeIfAbsent(holding.view(), view -> new Count(holding.withLeavesUpTo(0)));
-    roomForLeaves += count.holding.leaves().size();
-    count.holding = count.holding.with(holding).withLeavesUpTo(roomForLeaves);
-    roomForLeaves -= count.holding.leaves().size();
-    count.members.addAll(members);
-    size += members.size();
+    addBranch(List.of(holding), List.of(members));
   }
 
-  /** Drops leaves of other views, which cannot be checked here, until so many more would fit. */
-  void makeRoomForLeaves(int wanted) {
-    for (Count count : byView.values()) {
-      int held = count.holding.leaves().size();
-      int dropped = Math.clamp(wanted - roomForLeaves, 0, held);
-      if (dropped > 0) {
-        count.holding = count.holding.withLeavesUpTo(held - dropped);
-        roomForLeaves += dropped;
-      }
+  void addBranch(List<Holding> holdings, List<List<Member>> members) {
+    for (int i = 0; i < holdings.size(); i++) {
+      Holding bare = holdings.get(i).withLeaves(List.of());
+      Count count = byView.computeIfAbsent(bare.view(), _ -> new Count(bare));
+      count.holding = count.holding.with(bare);
+      count.members.addAll(members.get(i));
+      size += members.get(i).size();
     }
+    leavesByBranch.add(
+        inTurn(holdings.stream().map(Tally::leavesOf).toList()).limit(SignedLeave.MOST).toList());
+  }
+
+  /** This member has checked its leaves, so they come first. */
+  void addOwn(Holding holding, Member me) {
+    ownLeaves = leavesOf(holding);
+    add(holding, List.of(me));
+  }
+
+  private static List<Leave> leavesOf(Holding holding) {
+    return holding.leaves().stream().map(each -> new Leave(holding.view(), each)).toList();
+  }
+
+  /** V10: one of each, and then a second of each, so that a liar crowds out nobody's first ones. */
+  private static Stream<Leave> inTurn(List<List<Leave>> lists) {
+    return IntStream.range(0, lists.stream().mapToInt(List::size).max().orElse(0))
+        .boxed()
+        .flatMap(i -> lists.stream().filter(each -> i < each.size()).map(each -> each.get(i)));
+  }
+
+  /** As many as one answer carries, by view. */
+  private Map<Long, List<SignedLeave>> leaves() {
+    return Stream.concat(ownLeaves.stream(), inTurn(leavesByBranch))
+        .distinct()
+        .limit(SignedLeave.MOST)
+        .collect(groupingBy(Leave::view, mapping(Leave::signed, toList())));
   }
 
   List<Member> members() {
@@ -101,9 +137,10 @@ final class Tally {
   }
 
   List<Party> parties(List<Roster> bases) {
+    var leaves = leaves();
     List<Party> parties = new ArrayList<>();
     for (Count count : byView.values()) {
-      parties.add(new Party(count.holding, Delta.between(bases, count.members)));
+      parties.add(new Party(count.holdingWith(leaves), Delta.between(bases, count.members)));
     }
     return parties;
   }
@@ -111,9 +148,10 @@ final class Tally {
   /** Fails if a node has answered twice, as one can that moves or restarts during the call. */
   Terms terms(Member root, List<Receipts> receipts) {
     Roster roster = Roster.of(members());
+    var leaves = leaves();
     List<Origin> origins = new ArrayList<>();
     for (Count count : byView.values()) {
-      origins.add(new Origin(count.holding, roster.placesOf(count.members)));
+      origins.add(new Origin(count.holdingWith(leaves), roster.placesOf(count.members)));
     }
     return new Terms(roster, roster.indexOf(root), origins, Receipts.needyIn(roster, receipts));
   }

@@ -163,7 +163,7 @@ final class Views {
       return childs;
     }
     noteSigned(childs.leaves());
-    return childs.withLeavesUpTo(0);
+    return childs.withLeaves(List.of());
   }
 
   void noteDeparted(BitSet leavers) {

@@ -6,6 +6,7 @@ import harrow.protocol.api.Address;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.Arrays;
+import java.util.function.Predicate;
 
 /** Decides, before any public-key work and without state for each address, who is served (S10). */
 final class Gate {
@@ -34,10 +35,16 @@ final class Gate {
   private final TokenBucket unproven = new TokenBucket(BURST, UNPROVEN_PER_SECOND);
   private final TokenBucket proven = new TokenBucket(BURST, PROVEN_PER_SECOND);
   private final TokenBucket starved = new TokenBucket(STARVED_PER_SECOND, STARVED_PER_SECOND);
+
+  /** For known peers whose machine's share is spent, as by a revoked device behind their NAT. */
+  private final TokenBucket reserve = new TokenBucket(EACH_HOST_PER_SECOND, EACH_HOST_PER_SECOND);
+
+  private final Predicate<Address> isPeers;
   private final Lottery cookies;
   private final TokenBucket[] hosts = new TokenBucket[1 << HOST_BITS];
 
-  Gate(Entropy entropy) {
+  Gate(Entropy entropy, Predicate<Address> isPeers) {
+    this.isPeers = isPeers;
     cookieKey = Secret.random(entropy);
     cookies = new Lottery(COOKIES_PER_SECOND, entropy);
     hostSalt = entropy.nextLong() | 1;
@@ -53,7 +60,7 @@ final class Gate {
    */
   Decision admit(long nowUs, Address from, byte[] cookie, boolean amplifies) {
     if (proves(nowUs, from, cookie)) {
-      return host(from).take(nowUs) && proven.take(nowUs) ? Decision.SERVE : Decision.DROP;
+      return takeShare(nowUs, from) && proven.take(nowUs) ? Decision.SERVE : Decision.DROP;
     }
     if (!amplifies && unproven.take(nowUs)) {
       return Decision.SERVE;
@@ -70,7 +77,7 @@ final class Gate {
     if (!proves(nowUs, from, cookie)) {
       return askForCookie(nowUs);
     }
-    return !first || host(from).take(nowUs) ? Decision.SERVE : Decision.DROP;
+    return !first || takeShare(nowUs, from) ? Decision.SERVE : Decision.DROP;
   }
 
   /** L20: whether a starved node can serve one more, and still answer the peers that it has. */
@@ -114,6 +121,10 @@ final class Gate {
    */
   private static byte mark(long epoch) {
     return (byte) (1 + (epoch & 1));
+  }
+
+  private boolean takeShare(long nowUs, Address from) {
+    return host(from).take(nowUs) || (isPeers.test(from) && reserve.take(nowUs));
   }
 
   private TokenBucket host(Address address) {

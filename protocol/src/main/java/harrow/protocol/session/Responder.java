@@ -68,7 +68,7 @@ final class Responder {
   Responder(Endpoint endpoint, Dialer dialer) {
     this.dialer = dialer;
     this.endpoint = endpoint;
-    this.gate = new Gate(endpoint.entropy);
+    this.gate = new Gate(endpoint.entropy, endpoint.host::hasPeerAt);
     this.tags = new DialTags(endpoint.authority());
     byte[] response =
         new byte[RESPONSE_NOISE + Noise.RESPONSE_OVERHEAD_BYTES + endpoint.hello(0).size()];

@@ -64,6 +64,11 @@ public final class Sessions {
     /** A packet that was seen before has come from the session's own address. It can be forged. */
     default void duplicated(Session session) {}
 
+    /** S10: whether a device that is not revoked has been met there. */
+    default boolean hasPeerAt(Address address) {
+      return false;
+    }
+
     /** L20: whether the node is too short of processor time for a burst of handshakes. */
     default boolean isStarved() {
       return false;

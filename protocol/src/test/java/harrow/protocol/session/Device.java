@@ -33,6 +33,7 @@ final class Device implements Sessions.Host {
   final List<Long> roundTripsUs = new ArrayList<>();
   final List<String> heard = new ArrayList<>();
   final List<Status.Reach> refusals = new ArrayList<>();
+  final Set<Address> peers = new HashSet<>();
   final Set<String> revoked = new HashSet<>();
   private final Counters counters = new Counters();
 
@@ -83,6 +84,11 @@ final class Device implements Sessions.Host {
 
   long count(Counter counter) {
     return counters.get(counter);
+  }
+
+  @Override
+  public boolean hasPeerAt(Address at) {
+    return peers.contains(at);
   }
 
   @Override

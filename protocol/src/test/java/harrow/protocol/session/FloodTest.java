@@ -109,6 +109,12 @@ class FloodTest {
     dialAmidAFloodFromTheSameMachine(this::tagged);
   }
 
+  @Test
+  void itDoesNotKeepOutANeighbourThatTheNodeKnows() {
+    bob.peers.add(ann.address);
+    dialAmidAFloodFromTheSameMachine(this::tagged);
+  }
+
   private void dialAmidAFloodFromTheSameMachine(UnaryOperator<byte[]> sign) {
     byte[] initiation = eve.dial(0, bob);
     for (int ms = 0; ms < 12_000 && ann.established.isEmpty(); ms++) {

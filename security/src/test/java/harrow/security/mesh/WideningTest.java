@@ -167,6 +167,26 @@ class WideningTest {
         .containsOnly(1);
   }
 
+  /** An authority that was upgraded or moved, or has a deputy, issues again in a later block. */
+  @Test
+  void andUnderTheCredentialThatItHadBeforeItWasIssuedAgain() throws IOException {
+    DeviceKey key = DeviceKey.create(mesh.entropy);
+    Identity earlier = enrol(key, "low", GROUP);
+    var _ = mesh.ca.appoint(List.of("dee"), List.of(GROUP), mesh.entropy);
+    Host first = mesh.start(enrol(key, "high", GROUP), "far").join(GROUP);
+    mesh.runFor(10 * SECOND);
+    first.freeze(true);
+
+    hosts.add(mesh.start(earlier, "far").join(GROUP));
+    mesh.runFor(20 * SECOND);
+
+    mesh.awaitView(0, hosts);
+    assertThat(ana.status().groups().getFirst().missing()).isEmpty();
+    assertThat(hosts)
+        .map(host -> host.engine().bulk().belonging(GROUP).present().get("dee").generation())
+        .containsOnly(1100);
+  }
+
   private Identity enrol(DeviceKey key, String folder, String... grants) throws IOException {
     Path home = Files.createTempDirectory(directory, folder);
     CredentialFiles.saveDeviceKey(home, key);
