@@ -38,10 +38,10 @@ enum Fault {
       List.of(Promise.ONLY_MEMBERS, Flaw.OUTSIDER_READS, Symptom.EVICTION),
       new Edit(
           "protocol.membership.RollCall",
-          "tally.add(views.takeLeavesFrom(holdings.get(i)), members.get(i));",
+          "tally.addBranch(holdings.stream().map(views::takeLeavesFrom).toList(), members);",
           """
           if (caller != null || !branches.isEmpty() || !call.cause().name().equals("LEAVE")) {
-            tally.add(views.takeLeavesFrom(holdings.get(i)), members.get(i));
+            tally.addBranch(holdings.stream().map(views::takeLeavesFrom).toList(), members);
           }
           """),
       new Edit(
