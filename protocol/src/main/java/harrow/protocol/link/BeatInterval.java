@@ -20,7 +20,7 @@ final class BeatInterval {
   /** It then beats at least this often, if its uplinks can afford that. */
   static final long BUSY_US = BUSY_GAP_US * 3 / 2;
 
-  /** With this, a cut of a link that is in use but quiet is noticed in under a second. */
+  /** With this, a link that is in use but quiet notices a cut in little over a second. */
   private static final long QUIET_US = Promised.FADE_US / 2;
 
   /** A link is in use for so long after its last message or roll call. */

@@ -581,12 +581,8 @@ public final class Link implements Channel {
     sessions.close();
   }
 
-  public long heardUs() {
-    return sessions.heardUs();
-  }
-
   long usedUs() {
-    return Math.max(heardUs(), reachability.probedUs());
+    return Math.max(sessions.heardUs(), reachability.probedUs());
   }
 
   Status.Peer status() {

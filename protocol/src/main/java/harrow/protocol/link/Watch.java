@@ -219,22 +219,22 @@ final class Watch {
         Math.max(askUs, inFlight ? ackDelayUs : 3 * ackDelayUs),
         jitterUs + TICK_US + restUs,
         health().beats(),
-        reroutingUs());
+        leastSilenceUs(),
+        detourUs(longRttUs, spacingUs));
   }
 
-  /**
-   * A fade may end on a longer route, which adds to the gap. On a busy link that gap runs from the
-   * last beat that the fade spared to the first that has come the longest way, or the next.
-   */
-  private long reroutingUs() {
-    if (!path.isFar()) {
-      return 0;
-    }
-    long beatsUs =
-        peerBeatUs > BeatInterval.BUSY_US
-            ? AWAITED_US - path.estimator().minRttUs() / 2
-            : 2 * peerBeatUs;
-    return beatsUs + Promised.FADE_US + Promised.LONGEST_RTT_US / 2;
+  /** A fade may end on the longest route. Where beats are frequent, the next shows that first. */
+  private long leastSilenceUs() {
+    return path.isFar() && beatsOften()
+        ? Promised.FADE_US + peerBeatUs + Promised.LONGEST_RTT_US / 2
+        : 0;
+  }
+
+  /** Elsewhere the answer to the first probe after the fade does, and two more at least follow. */
+  private long detourUs(long longRttUs, long spacingUs) {
+    return path.isFar() && on && !beatsOften()
+        ? Math.max(0, Promised.LONGEST_RTT_US - longRttUs - 2 * spacingUs)
+        : 0;
   }
 
   /** Whether the peer promises beats, and about as often as our own trees need. */

@@ -36,7 +36,8 @@ public final class FailureDetector {
    * @param heartbeatUs how long the link may be left without a question
    * @param jitterUs by how much one packet may be slower than the one before it
    * @param beats how many must be missing besides those of a fade
-   * @param leastSilenceUs no verdict comes sooner than this after the last answer
+   * @param leastSilenceUs no verdict comes sooner than this after the outage must have begun
+   * @param detourUs how much longer the answer to the last probe may take, by a new route
    */
   public record Terms(
       long timeoutUs,
@@ -48,7 +49,8 @@ public final class FailureDetector {
       long heartbeatUs,
       long jitterUs,
       int beats,
-      long leastSilenceUs) {}
+      long leastSilenceUs,
+      long detourUs) {}
 
   private static final int BY_CHANCE = 2;
 
@@ -164,9 +166,14 @@ public final class FailureDetector {
       return NEVER;
     }
     int last = firstAskedFrom(fadeOverUs()) + terms.probes - 1;
-    long byProbesUs = last < unanswered ? askedUs[last] + terms.timeoutUs : NEVER;
+    long byProbesUs = last < unanswered ? askedUs[last] + terms.timeoutUs + terms.detourUs : NEVER;
     long byBeatsUs = beatsDueUs(terms.beats) + terms.toleranceUs + terms.oneWayUs;
-    return Math.max(Math.min(byBeatsUs, byProbesUs), answeredUs + terms.leastSilenceUs);
+    return Math.max(Math.min(byBeatsUs, byProbesUs), begunByUs() + terms.leastSilenceUs);
+  }
+
+  /** The outage took the first packet that was owed, be that a beat or an answer. */
+  private long begunByUs() {
+    return Math.min(beatsDueUs(1), askedUs[0] + terms.timeoutUs) - terms.jitterUs;
   }
 
   /** When so many more beats should have come. */

@@ -59,6 +59,7 @@ public final class Muster {
   /** This member has taken over as its site's head, and the others may not know it yet. */
   private boolean gathersSite;
 
+  private long root;
   private long troubleUs = LONG_AGO;
   private long helpDueUs = LONG_AGO;
   private @Nullable Link soughtParent;
@@ -180,6 +181,14 @@ public final class Muster {
     }
   }
 
+  /** Whoever said that it was under our last root is not under this one, and is invited anew. */
+  private void followRoot() {
+    if (root != tree.place().root() && sweep != null) {
+      sweep.targets().stream().filter(Muster::isInside).forEach(each -> each.foundUs = NEVER);
+    }
+    root = tree.place().root();
+  }
+
   private static boolean isInside(Sweep.Target target) {
     return target.foundUs == LONG_AGO;
   }
@@ -208,6 +217,7 @@ public final class Muster {
       return;
     }
     seekParent();
+    followRoot();
     BitSet wanted = wantsAll || selector.findsNobody() ? roster.everyone() : new BitSet();
     if (selector.headsItsSite()) {
       gathersSite = true;

@@ -15,6 +15,7 @@ import harrow.protocol.station.Promised;
 import harrow.protocol.station.Station;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,7 +34,7 @@ public final class Offers {
   private final Links links;
   private final Tree tree;
   private final Predicate<Link> shunned;
-  private final Predicate<Place> leadsThroughALeaver;
+  private final Predicate<Place> hasLeaverOn;
   private final Map<Link, Offer> byLink = new LinkedHashMap<>();
 
   /**
@@ -47,6 +48,11 @@ public final class Offers {
 
   /** Those of a better tree that have been asked whether they still are, and when. */
   private final Map<Link, Long> askedAgain = new LinkedHashMap<>();
+
+  /** The ranks of the view's members that have said themselves that they are not in the group. */
+  private final Set<Long> leavers = new HashSet<>();
+
+  private Roster roster = Roster.EMPTY;
 
   /** The doubt outlasts the invitation, which is gone once it has been taken up. */
   private @Nullable Link doubted;
@@ -66,8 +72,8 @@ public final class Offers {
       Links links,
       Tree tree,
       Predicate<Link> shunned,
-      Predicate<Place> leadsThroughALeaver) {
-    this.leadsThroughALeaver = leadsThroughALeaver;
+      Predicate<Place> hasLeaverOn) {
+    this.hasLeaverOn = hasLeaverOn;
     this.shunned = shunned;
     this.station = station;
     this.links = links;
@@ -103,6 +109,9 @@ public final class Offers {
   }
 
   public void onHello(Link from, Hello hello) {
+    if (!leavers.isEmpty()) {
+      leavers.remove(Rank.ofNode(from.name()));
+    }
     boolean confirms =
         askedAgain.remove(from) != null
             && hello.place().sure()
@@ -245,7 +254,7 @@ public final class Offers {
 
   /** A repeated offer keeps its age, or a member that is often greeted would wait for ever. */
   void add(Offer offer) {
-    if (shunned.test(offer.link()) || leadsThroughALeaver.test(offer.place())) {
+    if (shunned.test(offer.link()) || leadsThroughALeaver(offer.place())) {
       return;
     }
     Offer former = byLink.get(offer.link());
@@ -265,7 +274,9 @@ public final class Offers {
   }
 
   /** The members of a new view are in this tree, whatever they said before, and may rank anew. */
-  public void withdrawAll(Roster roster) {
+  public void withdrawAll(Roster newRoster) {
+    roster = newRoster;
+    leavers.clear();
     root = Long.MAX_VALUE;
     byLink.keySet().removeIf(link -> roster.indexOf(link.name()) >= 0);
     inviters.removeIf(inviter -> roster.indexOf(inviter.link().name()) >= 0);
@@ -280,6 +291,15 @@ public final class Offers {
   public void withdrawThrough(Link leaver) {
     long rank = Rank.ofNode(leaver.name());
     byLink.values().removeIf(offer -> offer.place().depthOf(rank) >= 0);
+    int place = roster.indexOf(leaver.name());
+    if (place >= 0 && roster.get(place).origin().run() == leaver.run()) {
+      leavers.add(rank);
+    }
+  }
+
+  /** Others go on offering such a way for as long as the news takes to reach them. */
+  boolean leadsThroughALeaver(Place way) {
+    return hasLeaverOn.test(way) || leavers.stream().anyMatch(rank -> way.depthOf(rank) >= 0);
   }
 
   boolean has(Link link) {
@@ -327,7 +347,7 @@ public final class Offers {
                           ? unsureUs
                           : staleUs)
                   || tree.edge(offer.link()) != null
-                  || leadsThroughALeaver.test(offer.place())
+                  || leadsThroughALeaver(offer.place())
                   || offer.link().isRevoked()
                   || (offer.link().credential() != null && !offer.link().mayJoin(tree.group())));
       Tree.Edge parent = tree.parent();

@@ -295,6 +295,11 @@ public final class ParentSelector {
     }
   }
 
+  /** A leaver's node still answers probes, so trying it would cost two round trips. */
+  private boolean stays(Member member) {
+    return !offers.leadsThroughALeaver(new Place(List.of(member.rank()), false));
+  }
+
   /** The members that outrank this one, as far as they could beat the offer that it has taken. */
   private List<Member> candidates(@Nullable Offer taken) {
     if (shape == null) {
@@ -303,7 +308,7 @@ public final class ParentSelector {
     List<Member> all =
         new ArrayList<>(
             shape.inTurn(
-                shape.betters(),
+                shape.betters().stream().filter(this::stays).toList(),
                 taken == null || links.isSiteBroken() ? Sweep.depth(links) : 0,
                 Sweep.MAX_TARGETS));
     all.removeIf(

@@ -64,6 +64,10 @@ final class Sweep {
       this.sinceUs = sinceUs;
     }
 
+    private boolean isUnsent() {
+      return !hasAnswered() && link.answerDueUs(sinceUs, 0) == NEVER;
+    }
+
     boolean hasAnswered() {
       return link.hasAnswered(sinceUs) && !link.isSuspect();
     }
@@ -131,12 +135,18 @@ final class Sweep {
     wide = wide || narrowUs == 0 || agenda.due(firstFarUs + narrowUs) || links.isSiteBroken();
     targets.clear();
     int far = 0;
+    int unsent = 0;
     for (Member member : wanted.subList(0, Math.min(reach, wanted.size()))) {
       Target target = tried.get(member);
       if (!member.contact().site().equals(site)) {
         firstFarUs = Math.min(firstFarUs, agenda.nowUs());
         if (++far > NARROW && !wide && target == null) {
           agenda.wakeAt(firstFarUs + narrowUs);
+          continue;
+        }
+        if (thin && unsent >= NARROW && target == null) {
+          // The first tries of the node's other searches would have to queue behind these.
+          agenda.wakeAt(agenda.nowUs() + WAVE_US);
           continue;
         }
       }
@@ -152,6 +162,7 @@ final class Sweep {
         target.link.probe();
         agenda.soon();
       }
+      unsent += target.link.isFar() && target.isUnsent() ? 1 : 0;
     }
     complete = targets.size() == wanted.size();
   }
@@ -192,9 +203,8 @@ final class Sweep {
     for (Target target : targets) {
       Target timed = target.timedBy.hasAnswered() ? target : target.timedBy;
       if (!target.hasAnswered() && !timed.link.wasJustGivenUp()) {
-        long dueUs = timed.link.answerDueUs(timed.sinceUs, roundTripUs);
-        // One that has been heard meanwhile is there, so the first try was probably lost.
-        dueUs += timed.link.heardUs() > timed.sinceUs ? RETRY_US : 0;
+        // One lost packet must leave nobody out, so it is the second try that is waited for.
+        long dueUs = timed.link.answerDueUs(timed.sinceUs, roundTripUs) + RETRY_US;
         if (!agenda.due(Math.min(dueUs, timed.sinceUs + Promised.DEEPEST_QUEUE_US))) {
           agenda.wakeAt(agenda.nowUs() + WAVE_US);
           return true;

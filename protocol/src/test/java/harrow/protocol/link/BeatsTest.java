@@ -91,7 +91,6 @@ class BeatsTest {
   }
 
   @Test
-  @OpenBug(id = "B302", failsWith = "verdicts")
   void norAQuietOne() {
     for (long phaseUs = 0; phaseUs < 250 * MS; phaseUs += 50 * MS) {
       connect(20, 0, 0);
@@ -108,15 +107,50 @@ class BeatsTest {
     }
   }
 
+  /** After 10 s a link beats four times a second, and after 40 s once in nearly three. */
+  @ParameterizedTest
+  @CsvSource({"20, 10, 17", "200, 10, 17", "20, 40, 97", "200, 40, 97"})
+  void whereverItFallsBetweenTwoBeats(int roundTripMs, int quietS, int stepMs) {
+    for (int step = 0; step < 30 * 4; step++) {
+      connect(roundTripMs, 0, 0);
+      talk(SECOND);
+      pair.network.run(quietS * SECOND + step / 4 * stepMs * MS);
+      (step % 2 == 0 ? (Runnable) pair::cut : (Runnable) pair::cutFromAnn).run();
+      if (step % 4 > 1) {
+        pair.ann.sendAndAwait(++sent, 50);
+      }
+      pair.network.run(FADE_US);
+      pair.network.set(Weather.calm(325 * MS));
+      pair.network.heal();
+      pair.network.run(5 * SECOND);
+
+      assertThat(pair.ann.count(Counter.LINKS_DOWN) + pair.bob.count(Counter.LINKS_DOWN))
+          .as("verdicts at step %d", step)
+          .isZero();
+    }
+  }
+
   @Test
+  @OpenBug(id = "B878", failsWith = "given up")
   void aLinkThatWasLatelyInUseNoticesACutWithinASecond() {
+    assertQuietLinkIsDownAfter(SECOND);
+  }
+
+  /** The fade may begin just before one beat and end just after another. */
+  @Test
+  void orOnceTwoBeatsAFadeAndTheLongestDetourHavePassed() {
+    assertQuietLinkIsDownAfter(2 * 250 * MS + FADE_US + 325 * MS + 10 * MS);
+  }
+
+  private void assertQuietLinkIsDownAfter(long cutForUs) {
     connect(20, 0, 0);
     talk(SECOND);
     pair.network.run(20 * SECOND);
 
     pair.cut();
-    pair.network.run(SECOND);
-    assertThat(List.of(pair.ann, pair.bob)).allMatch(End::isDown);
+    pair.network.run(cutForUs);
+
+    assertThat(List.of(pair.ann, pair.bob)).as("given up").allMatch(End::isDown);
   }
 
   @Test

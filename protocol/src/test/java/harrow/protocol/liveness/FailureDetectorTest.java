@@ -33,6 +33,7 @@ class FailureDetectorTest {
               HEARTBEAT_US,
               0,
               PROBES,
+              0,
               0));
   private final List<Long> probesUs = new ArrayList<>();
   private final ArrayDeque<Long> beingAnsweredUs = new ArrayDeque<>();
@@ -64,7 +65,7 @@ class FailureDetectorTest {
     detector.tune(
         nowUs,
         new FailureDetector.Terms(
-            SECOND, 0, 20 * MS, TOLERANCE_US, SPACING_US, PROBES, HEARTBEAT_US, 0, PROBES, 0));
+            SECOND, 0, 20 * MS, TOLERANCE_US, SPACING_US, PROBES, HEARTBEAT_US, 0, PROBES, 0, 0));
     assertThat(detector.suspectAtUs()).isLessThanOrEqualTo(nowUs);
 
     detector.onAnswered(nowUs, nowUs);

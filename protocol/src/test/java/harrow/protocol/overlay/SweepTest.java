@@ -1,6 +1,7 @@
 package harrow.protocol.overlay;
 
 import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Promised.LEAST_UPLINK_RATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.crypto.CertificateAuthority;
@@ -11,10 +12,12 @@ import harrow.protocol.network.Endpoint;
 import harrow.protocol.network.Network;
 import harrow.protocol.roster.Incarnation;
 import harrow.protocol.roster.Member;
+import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Contact;
 import harrow.protocol.wire.Reader;
 import harrow.testing.Draw;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** B64: as links to a silent site are given up, its next members move up the list. */
@@ -52,6 +55,43 @@ class SweepTest {
     assertThat(sweep.isPending(ROUND_TRIP_US)).isTrue();
   }
 
+  /** B1081: so did one lost answer, or one lost dial. */
+  @Test
+  void soIsOneThatIsNot() {
+    assertThat(isAwaited(1, "valley")).isTrue();
+
+    network.run(ROUND_TRIP_US + 200 * MS);
+    end.station.agenda.moveTo(network.nowUs());
+
+    assertThat(sweep.isPending(ROUND_TRIP_US)).isTrue();
+  }
+
+  /** B1083: a whole group's dials held up the one probe that another group's search needed. */
+  @Test
+  void aWideSearchQueuesNoMoreDialsThanALimitedUplinkCarries() {
+    end.links.setGroups(List.of("ops"));
+    long nowUs = end.station.nowUs();
+    end.links.budget().controller.adopt(nowUs, LEAST_UPLINK_RATE, nowUs);
+    end.links.budget().refill(nowUs);
+    List<Member> all = IntStream.range(10, 110).mapToObj(i -> member(i, "site-" + i)).toList();
+
+    for (int wave = 0; wave < 10; wave++) {
+      sweep.poll(all, 0, _ -> {});
+      network.run(Sweep.WAVE_US);
+      end.station.agenda.moveTo(network.nowUs());
+    }
+
+    assertThat(sweep.targets())
+        .as("dials that wait for the uplink")
+        .filteredOn(target -> target.link.answerDueUs(target.sinceUs, 0) == Agenda.NEVER)
+        .hasSizeBetween(1, Sweep.NARROW);
+    assertThat(sweep.isPending(ROUND_TRIP_US)).isTrue();
+  }
+
+  private static Member member(int number, String site) {
+    return new Member("ops", contact(number, site), new Incarnation(1, 0), 0, 0, false);
+  }
+
   private Endpoint endpoint(int number, String site) {
     var identity = authority.issue("n" + number, List.of("*"), entropy);
     return new Endpoint(network, identity, contact(number, site), contact(9, "base"), number + 1) {
@@ -68,10 +108,7 @@ class SweepTest {
   private boolean isAwaited(int number, String site) {
     network.run(2 * ROUND_TRIP_US);
     end.station.agenda.moveTo(network.nowUs());
-    sweep.poll(
-        List.of(new Member("ops", contact(number, site), new Incarnation(1, 0), 0, 0, false)),
-        ROUND_TRIP_US,
-        _ -> {});
+    sweep.poll(List.of(member(number, site)), ROUND_TRIP_US, _ -> {});
     return sweep.isPending(ROUND_TRIP_US);
   }
 

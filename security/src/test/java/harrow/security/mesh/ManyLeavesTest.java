@@ -9,6 +9,7 @@ import harrow.protocol.api.Event;
 import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.RollCallFrame.Call;
 import harrow.protocol.frame.RollCallFrame.Decline;
+import harrow.protocol.frame.TreeFrame.Absent;
 import harrow.protocol.frame.TreeFrame.Attach;
 import harrow.protocol.frame.TreeFrame.Hello;
 import harrow.protocol.frame.TreeFrame.Place;
@@ -100,6 +101,27 @@ class ManyLeavesTest {
     root.leave(GROUP);
     mesh.runFor(400 * MS);
     Place stale = new Place(List.of(root.rank(), other.rank()), true);
+    new Implant(heir).hear(other, new Hello(GROUP, stale, true));
+    mesh.awaitView(5 * SECOND, hosts);
+
+    assertThat(heard).noneMatch(Attach.class::isInstance);
+  }
+
+  /** B1084: it has this from the leaver's own reply, and not from its view. */
+  @Test
+  void norToOneThatHasSaidThatItIsAbsent() {
+    Mesh mesh = new Mesh(1, 280 * MS);
+    List<Host> hosts = new ArrayList<>(mesh.sites(4, 1, 30 * SECOND));
+    List<Host> leavers = List.of(hosts.removeFirst(), hosts.removeFirst());
+    Host heir = hosts.getFirst();
+    Host other = hosts.getLast();
+    List<Frame> heard = new ArrayList<>();
+    new Implant(other).record(heard, _ -> true);
+
+    leavers.forEach(host -> host.leave(GROUP));
+    mesh.runFor(400 * MS);
+    Place stale = new Place(List.of(leavers.getLast().rank(), other.rank()), true);
+    new Implant(heir).hear(leavers.getLast(), new Absent(GROUP));
     new Implant(heir).hear(other, new Hello(GROUP, stale, true));
     mesh.awaitView(5 * SECOND, hosts);
 

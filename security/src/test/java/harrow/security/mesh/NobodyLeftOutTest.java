@@ -51,6 +51,37 @@ class NobodyLeftOutTest {
     assertThat(heard).contains(new Attach(GROUP)).doesNotContain(new Detach(GROUP));
   }
 
+  /** B1082: it had replied that it hung from the root, whose loss it had yet to notice. */
+  @Test
+  void aNewRootWaitsForOneThatWasSureOfTheOld() {
+    Mesh mesh = new Mesh(1, MS).withCrossings(20 * MS);
+    List<Host> hosts = new ArrayList<>(mesh.sites(2, 3, 20 * SECOND));
+    List.of(hosts.removeLast(), hosts.removeLast()).forEach(host -> host.leave(GROUP));
+    mesh.runFor(10 * SECOND);
+    Host root = hosts.removeFirst();
+    Host heir = hosts.getFirst();
+    Host far = hosts.getLast();
+    List<Frame> heard = new ArrayList<>();
+    new Implant(far).record(heard, _ -> true);
+    Implant atHeir = new Implant(heir);
+    List<Frame> late = new ArrayList<>();
+    atHeir.tamper((from, frame) ->
+        from.equals(far.contact().name()) && late.add(frame) ? List.of() : List.of(frame));
+    int views = heir.all(Event.View.class).size();
+
+    root.freeze(true);
+    mesh.await(5 * SECOND, "an invitation", () -> heard.stream().anyMatch(Hello.class::isInstance));
+    Place stale = new Place(List.of(root.rank(), far.rank()), true);
+    atHeir.hear(far, new Hello(GROUP, stale, false, 5000));
+    mesh.await(5 * SECOND, "the verdict", heir.internals().links().to(root.contact())::isDown);
+    mesh.runFor(100 * MS);
+    atHeir.tamper((_, frame) -> List.of(frame));
+    late.forEach(frame -> atHeir.hear(far, frame));
+    mesh.awaitView(5 * SECOND, hosts);
+
+    assertThat(heir.all(Event.View.class).size() - views).as("views for one crash").isOne();
+  }
+
   /** One leave begins a roll call, and a head's own comes that much later. */
   @ParameterizedTest
   @ValueSource(ints = {10, 20, 30, 40, 50, 60, 70})
