@@ -118,6 +118,17 @@ class DiskIT {
     return ask(watch + "; sleep 2; " + put("new", "\"text\":\"v\""));
   }
 
+  @Test
+  void aRestoredStoreIsSyncedBeforeAnythingIsConfirmed() {
+    start("");
+    ask(put("first", "\"text\":\"v\""));
+    stop();
+    start("strace -f -qq -y -o syncs --seccomp-bpf -e trace=fsync,fdatasync");
+
+    assertThat(ask(put("next", "\"text\":\"v\""))).contains("stored");
+    assertThat(ana.run("cat syncs").out()).contains(".db>", ".key>", ".key-copy>", "/store>");
+  }
+
   private void start(String prefix) {
     String node = "harrow node --credentials keys/ana --socket sock --group ops --state " + STATE;
     ana.node = ana.start("exec " + prefix + " " + node).shows(" ready ");

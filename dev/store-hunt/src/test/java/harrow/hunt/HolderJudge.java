@@ -63,10 +63,14 @@ record HolderJudge(History history, Messages messages, List<Finding> findings) {
     }
   }
 
-  /** An author that has lost the older message can tell that it is older only by the clocks. */
+  /**
+   * An author that has lost the older message can tell that it is older only by the clocks, and
+   * must store it to say so.
+   */
   private boolean replaces(Message newer, Message older, Entry<?> listing) {
     return newer.wasWith(listing.device(), listing, listing)
-        && (history.lasts(older.asked, listing) || history.clocksAgree(listing));
+        && (history.lasts(older.asked, listing)
+            || (history.clocksAgree(listing) && !history.diskFails(older.author(), listing)));
   }
 
   private boolean hasFile(String device, Message message) {

@@ -15,7 +15,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 class HuntTest {
   static LongStream seeds() {
     return LongStream.concat(
-        LongStream.rangeClosed(1, 16), LongStream.of(31, 209, 366, 442, 738, 1139, 1866));
+        LongStream.rangeClosed(1, 16),
+        LongStream.of(31, 209, 366, 442, 738, 1139, 1866, 3137, 3763));
   }
 
   @ParameterizedTest(name = "seed {0}")

@@ -83,27 +83,20 @@ final class ValueJudge {
     Set<String> stayed = new TreeSet<>(views.getFirst().fact().devices());
     views.forEach(view -> stayed.retainAll(view.fact().devices()));
     stayed.removeIf(device -> !history.isUnharmed(device, caughtUp));
+    // A client that comes later in that view is told it as the first too.
+    Entry<?> entered =
+        history.all(Fact.View.class).stream()
+            .filter(it ->
+                it.device().equals(caughtUp.device()) && it.fact().equals(views.getFirst().fact()))
+            .findFirst()
+            .orElseThrow();
     Predicate<Entry<?>> held =
         at ->
             stayed.contains(at.device())
-                && at.isBefore(views.getFirst())
-                && !hadMovedOn(at, views.getFirst());
+                && at.isBefore(at.device().equals(caughtUp.device()) ? views.getFirst() : entered);
     for (Seen lacking : lacking(caughtUp.client(), caughtUp, held)) {
       findings.add(FALSE_CAUGHT_UP.of("%s, without %s", caughtUp, lacking.at));
     }
-  }
-
-  /**
-   * Whether that entry's device had left that view behind. A frozen node still tells it to a new
-   * client.
-   */
-  private boolean hadMovedOn(Entry<?> at, Entry<Fact.View> view) {
-    List<String> ids =
-        history.all(Fact.View.class).stream()
-            .filter(it -> it.device().equals(at.device()) && it.isBefore(at))
-            .map(it -> it.fact().id())
-            .toList();
-    return ids.contains(view.fact().id()) && !ids.getLast().equals(view.fact().id());
   }
 
   private void judgeEnd(String device) {

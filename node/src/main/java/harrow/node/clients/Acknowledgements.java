@@ -7,6 +7,7 @@ import harrow.protocol.store.Had;
 import harrow.protocol.store.Unread;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import java.util.stream.Stream;
 
 /**
  * Takes what a group's consumers have acknowledged to the disk, one write at a time (H6). While the
@@ -54,10 +55,7 @@ final class Acknowledgements {
     if (writing && desk.isStopping() && !hasQueuedRest) {
       // The node may be gone before it hears of the open write.
       hasQueuedRest = true;
-      for (String consumer : waiting.keySet()) {
-        Had had = unsaved(consumer);
-        desk.jobs.tell(group, replica -> Unread.acknowledge(replica.kept(), consumer, had));
-      }
+      queueAll();
     }
     if (writing || isIdle()) {
       return NEVER;
@@ -81,6 +79,17 @@ final class Acknowledgements {
           answer.match(_ -> uncommitted.clear(), _ -> retryUs = desk.nowUs() + RETRY_US);
         });
     return NEVER;
+  }
+
+  /** Hands the disk all that it may lack, and awaits no answer. */
+  void queueAll() {
+    for (String consumer :
+        Stream.concat(uncommitted.keySet().stream(), waiting.keySet().stream())
+            .distinct()
+            .toList()) {
+      Had had = unsaved(consumer);
+      desk.jobs.tell(group, replica -> Unread.acknowledge(replica.kept(), consumer, had));
+    }
   }
 
   boolean isIdle() {

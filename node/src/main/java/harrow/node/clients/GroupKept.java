@@ -202,6 +202,11 @@ final class GroupKept {
     desk.wake();
   }
 
+  /** A disk that failed as the node began to stop may work by now. */
+  void onLeft() {
+    acknowledgements.queueAll();
+  }
+
   void onChanged() {
     inquiries.values().forEach(Inquiry::onChanged);
     unstored.onChanged();

@@ -92,6 +92,7 @@ final class GroupStore {
   }
 
   void onLeft() {
+    kept.onLeft();
     membership = 0;
     clocksDueUs = NEVER;
     desk.outputs.forget(group);

@@ -5,6 +5,7 @@ import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.wire.MalformedException.require;
 
 import harrow.crypto.Authority;
+import harrow.crypto.Credential;
 import harrow.crypto.Entropy;
 import harrow.protocol.api.Belonging;
 import harrow.protocol.api.Bulk;
@@ -112,6 +113,7 @@ final class StoreDesk implements Bulk.Listener {
 
   /** Returns the event as clients are to hear it. The protocol may not be called from here. */
   Event hear(Event event) {
+    nowUs = Math.max(nowUs, bulk.nowUs());
     String group = event.group();
     if (event instanceof Event.Message message) {
       return message.payload().stored() ? onLive(message) : message;
@@ -156,9 +158,11 @@ final class StoreDesk implements Bulk.Listener {
       }
       LiveRecord record = LiveRecord.of(message.payload());
       require(record.record().content().kind() == RecordKind.VALUE, "not a value");
-      require(
-          authors.vouchFor(authors.check(record.credential()), message.group(), record.record()),
-          "not its author's");
+      Credential author = authors.check(record.credential());
+      require(Authors.hasSigned(author, message.group(), record.record()), "not its author's");
+      if (authors.isRevoked(author)) {
+        return message.withPayload(record.record().draft().payload());
+      }
       LiveRecord aged = record.olderBy(nowUs / MS - message.dateMs().orElse(nowUs / MS));
       engage(message.group()).onLive(aged);
       return aged.ageMs() == record.ageMs() ? message : message.withPayload(aged.toPayload());

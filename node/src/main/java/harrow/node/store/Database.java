@@ -296,7 +296,8 @@ final class Database {
     return switch (SQLiteErrorCode.getErrorCode(sql.getErrorCode() & 0xff)) {
       case SQLITE_FULL -> "the disk that holds " + store + " is full";
       case SQLITE_CORRUPT, SQLITE_NOTADB ->
-          store + " is damaged; move it away, and this node refills from the other members";
+          store
+              + " is damaged; move it away if this lasts, and this node refills from the other members";
       case SQLITE_READONLY, SQLITE_CANTOPEN, SQLITE_PERM ->
           store + " cannot be written; check its owner, and that its disk is not read-only";
       default -> store + " has failed: " + e.getMessage();

@@ -5,6 +5,7 @@ import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -53,7 +54,9 @@ final class HighWaterMark {
     Path next = database.resolveSibling(database.getFileName() + INFIX + restores + "-" + savedUs);
     try {
       if (!files.remove(next)) {
-        Files.createFile(next);
+        Files.createFile(
+            next,
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
       }
       files.removeIf(earlier -> earlier.toFile().delete() || Files.notExists(earlier));
       files.add(next);

@@ -54,6 +54,7 @@ final class OpenDatabase implements AutoCloseable {
   private int version;
   private boolean hasOwnLog;
   private boolean writing;
+  private boolean isForced;
   private long usedPages;
 
   /** Why the open transaction cannot be committed. Its work still gives its results. */
@@ -78,7 +79,7 @@ final class OpenDatabase implements AutoCloseable {
       options.setProperty("jdbc.get_generated_keys", "false");
       connection = JDBC.createConnection(JDBC.PREFIX + files.uri(), options);
       OpenDatabase opened = new OpenDatabase(file, files, connection, random);
-      opened.setUp();
+      opened.setUp(warn);
       return opened;
     } catch (IOException | SQLException | StorageFailure e) {
       files.close(connection);
@@ -86,7 +87,7 @@ final class OpenDatabase implements AutoCloseable {
     }
   }
 
-  private void setUp() throws IOException, SQLException {
+  private void setUp(Consumer<String> warn) throws IOException, SQLException {
     for (String setting : SETTINGS) {
       execute("PRAGMA " + setting);
     }
@@ -95,12 +96,33 @@ final class OpenDatabase implements AutoCloseable {
       throw new StorageFailure(
           "the store " + disk + " was written by a newer Harrow; upgrade this node", null);
     }
+    int lost = lostCommits();
+    if (lost > 1) {
+      warn.accept(
+          "the log of the store "
+              + disk
+              + " is damaged, and its last "
+              + lost
+              + " saves are lost, except what other members hold");
+    }
     foundMark = (int) pragma("application_id");
     mark = foundMark;
     if (tryNewLog() instanceof SQLException failure && version < Schema.OLDEST_READ_AS_IT_IS) {
       throw failure;
     }
     usedPages = usedPages();
+  }
+
+  /** SQLite takes the first damaged frame for the end of the log. */
+  private int lostCommits() throws IOException {
+    try (ResultSet row = prepare("PRAGMA wal_checkpoint").executeQuery()) {
+      return row.next() && row.getLong(2) >= 0
+          ? files.commitsBeyond(row.getLong(2), PAGE_BYTES)
+          : 0;
+    } catch (SQLException _) {
+      // The log stays as it is while the disk takes nothing.
+      return 0;
+    }
   }
 
   /** Whether it found the file as that earlier connection had left it. */
@@ -154,6 +176,10 @@ final class OpenDatabase implements AutoCloseable {
   void checkRoom() throws IOException, SQLException {
     if (unwritable != null) {
       throw unwritable;
+    }
+    if (!isForced) {
+      files.force();
+      isForced = true;
     }
     long before = usedPages;
     usedPages = usedPages();

@@ -351,6 +351,28 @@ class ConsumersTest {
     assertThat(textsOf(client)).containsExactly("first");
   }
 
+  @Test
+  void whatComesDuringAPauseIsStoredWithItsAge() {
+    keep(60, "first");
+    var send = new Request.Send(GROUP, "r", new Payload(new byte[1], false));
+    ask(sender, new KeptRequest.Keep(send, 30, "", null));
+    pair.anaPaused = true;
+    List<Runnable> waiting = new ArrayList<>();
+    for (int i = 0; i < 20; i++) {
+      pair.runFor(MS);
+      waiting.addAll(pair.detain());
+    }
+    pair.nowUs += 20 * SECOND;
+    waiting.forEach(Runnable::run);
+    pair.anaPaused = false;
+    pair.runFor(10 * MS);
+
+    var held =
+        disk.replicas.of(GROUP).kept().reader().byTime(PostReader.Moment.START, 1 << 20).entries();
+    assertThat(held).hasSize(2);
+    assertThat(((PostReader.Message) held.getLast()).leftUs()).isLessThan(12 * SECOND);
+  }
+
   private void keepSince(long ageMs, int keepS, String text) {
     Payload payload = new Payload(text.getBytes(UTF_8), true);
     var date = OptionalLong.of(pair.nowUs / MS - ageMs);

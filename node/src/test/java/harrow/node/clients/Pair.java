@@ -27,7 +27,7 @@ final class Pair {
   static final String GROUP = "ops";
 
   private final Entropy entropy = Entropy.seeded(1);
-  private final CertificateAuthority ca = CertificateAuthority.create(entropy);
+  final CertificateAuthority ca = CertificateAuthority.create(entropy);
   private final List<Runnable> inFlight = new ArrayList<>();
   final Map<String, Identity> identities = new HashMap<>();
   private final Map<Address, Switchboard> nodes = new LinkedHashMap<>();

@@ -392,4 +392,24 @@ class StoreFleetTest {
     assertThat(author.all(Notice.Outcome.class).getLast().result())
         .isInstanceOfSatisfying(Result.Unknown.class, it -> assertThat(it.proved()).isFalse());
   }
+
+  @Test
+  void aPutWhoseAuthorIsRevokedOnItsWayComesAsItsOwnPayload() {
+    List<Client> clients = join(0, 1, 2);
+    Client author = clients.getFirst();
+    keep(author, "first", DAY_S);
+    clients.forEach(each -> each.heard.removeIf(Notice.Message.class::isInstance));
+    Payload open = new Payload("open".getBytes(UTF_8), true);
+    author.ask(
+        new Request.ForStore(
+            new StoreRequest.Put(
+                new Request.Send(GROUP, "r", open), new Draft("road", open, false, 60), "", null)));
+    author.await(Notice.Message.class);
+    byte[] revocation = net.ca.revoke(GroupKept.nameOf(author.awaitMembers(3).me())).encode();
+    Client hearer = clients.getLast().ask(new Request.Revoke(revocation));
+
+    Payload told = hearer.await(Notice.Message.class).message().payload();
+    assertThat(told.stored()).as("as a value").isFalse();
+    assertThat(told.bytes()).hasSize(4).isEqualTo(open.bytes());
+  }
 }

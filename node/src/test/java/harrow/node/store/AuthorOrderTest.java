@@ -10,6 +10,7 @@ import harrow.protocol.api.Payload;
 import harrow.protocol.api.Priority;
 import harrow.protocol.kept.Body;
 import harrow.protocol.kept.LivePost;
+import harrow.protocol.store.HungDisk;
 import harrow.protocol.store.PostReader;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -166,5 +167,30 @@ class AuthorOrderTest extends KeptCamp {
   private void overtake(String text) {
     var live = send(ana, text);
     bo.tell(replica -> deliver(ana, live, replica));
+  }
+
+  @Test
+  void aLiveMessageShowsThatItsAuthorsDiskNoLongerHangs() {
+    cy.kill();
+    meet(List.of(ana, bo), List.of());
+    send(ana, "go");
+    var cancel = send(ana, "cancel");
+    camp.loss = 1;
+    camp.link(ana, bo);
+    camp.settle();
+    var hung = new HungDisk(Camp.GROUP, ana);
+    hung.onNeighbours(List.copyOf(ana.links.keySet()));
+    camp.loss = 0;
+    var _ = hung.advance(0, true);
+    camp.loss = 1;
+    camp.runFor(SECOND);
+    deliver(ana, cancel, bo);
+    camp.runFor(2 * SECOND);
+    assertThat(held(bo)).containsExactly("cancel");
+    assertThat(told(bo)).as("before the exchange has gone on").isEmpty();
+
+    camp.loss = 0;
+    camp.runFor(20 * SECOND);
+    assertThat(told(bo)).containsExactly("go", "cancel");
   }
 }

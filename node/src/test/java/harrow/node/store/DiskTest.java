@@ -12,6 +12,7 @@ import harrow.protocol.api.Priority;
 import harrow.protocol.store.Limits;
 import harrow.protocol.store.Refusal;
 import harrow.protocol.store.Will;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -206,5 +207,23 @@ class DiskTest {
     camp.settle();
     assertThat(later.values().keySet()).hasSize(51);
     assertThat(refused).isEqualTo(34);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDamagedLogIsReportedAndATornOneIsNot(boolean isTorn) throws IOException {
+    Node node = camp.node("crashed");
+    List.of("a", "b", "c", "d", "e").forEach(key -> node.put(key, "v"));
+    Path log = node.file().resolveSibling(node.file().getFileName() + "-wal");
+    byte[] file = Files.readAllBytes(node.file());
+    byte[] frames = Files.readAllBytes(log);
+    node.kill();
+    frames[isTorn ? frames.length - 1 : frames.length / 2] ^= 1;
+    Files.write(node.file(), file);
+    Files.write(log, frames);
+    node.start();
+
+    assertThat(node.values()).doesNotContainKey("e");
+    assertThat(node.warnings).hasSize(isTorn ? 0 : 1).allMatch(it -> it.contains("are lost"));
   }
 }

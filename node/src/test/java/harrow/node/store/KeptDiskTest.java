@@ -15,6 +15,7 @@ import harrow.protocol.kept.MessageId;
 import harrow.protocol.store.Limits;
 import harrow.protocol.store.PostWriter;
 import harrow.protocol.store.RecentlyLive;
+import harrow.testing.OpenBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
@@ -350,5 +351,21 @@ class KeptDiskTest extends KeptCamp {
     camp.settle();
 
     assertThat(told(ana)).containsExactlyInAnyOrder("mine", "yours");
+  }
+
+  @Test
+  @OpenBug(id = "B967", failsWith = "the sound ones")
+  void aDamagedMessageTakesNoOthersWithIt() throws Exception {
+    List<String> orders = sendMany(ana, "order", 3);
+    camp.link(ana, bo);
+    camp.settle();
+    List.of(ana, bo).forEach(Node::kill);
+    execute(bo, "UPDATE posts SET sealed = zeroblob(length(sealed)) WHERE seq = 3");
+    bo.start();
+    meet(List.of(bo, cy), List.of());
+    camp.link(bo, cy);
+    camp.settle();
+
+    assertThat(held(cy)).as("the sound ones").isEqualTo(orders.subList(0, 2));
   }
 }

@@ -76,6 +76,9 @@ public interface Bulk {
   /** The highest revoked generation of each name. It is the same object until that changes. */
   Map<String, Integer> revoked();
 
+  /** The time of the engine's latest input, which is that of any event that it is emitting. */
+  long nowUs();
+
   /** The same for those that were revoked as lost (R8). It changes only with {@link #revoked}. */
   Map<String, Integer> lost();
 

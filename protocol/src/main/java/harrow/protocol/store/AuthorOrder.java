@@ -50,6 +50,9 @@ final class AuthorOrder {
     /** Whether one came in its view, and so perhaps before the header of its predecessor. */
     boolean cameLive;
 
+    /** Until then, word that its author's disk hangs may be older than the last live one. */
+    long doubtsHangUntilUs;
+
     /** Whether the listing may lack messages to which this device has yet to be added (H11). */
     boolean mayBeLeftOut;
 
@@ -130,7 +133,11 @@ final class AuthorOrder {
     if (waits.containsKey(author)
         || feed.inFlight.contains(post.seq())
         || !follows(feed, post, 0)) {
-      await(author, late || post.seq() == 1 ? 0 : FIRST_GAP_US).cameLive |= !late;
+      Wait wait = await(author, late || post.seq() == 1 ? 0 : FIRST_GAP_US);
+      wait.cameLive |= !late;
+      if (!late && reach.isHung(author)) {
+        wait.doubtsHangUntilUs = records.nowUs() + HungDisk.LEASE_US;
+      }
       return PostStorage.WAITING;
     }
     return release(feed, post.timeUs(), unread);
@@ -251,7 +258,8 @@ final class AuthorOrder {
 
   private long advance(String author, Wait wait) {
     long nowUs = records.nowUs();
-    boolean present = !author.equals(self) && reach.isPresent(author);
+    boolean doubtsHang = nowUs < wait.doubtsHangUntilUs && reach.isHung(author);
+    boolean present = !author.equals(self) && (reach.isPresent(author) || doubtsHang);
     if (present != wait.wasPresent) {
       wait.wasPresent = present;
       wait.sinceView = reach.view();
@@ -298,7 +306,7 @@ final class AuthorOrder {
       wait.askUs = nowUs + wait.gapUs;
       wait.gapUs = Math.min(2 * wait.gapUs, LONGEST_GAP_US);
     }
-    return wait.askUs;
+    return Math.min(wait.askUs, doubtsHang ? wait.doubtsHangUntilUs : NEVER);
   }
 
   /**

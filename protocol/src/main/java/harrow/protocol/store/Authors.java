@@ -58,8 +58,8 @@ public final class Authors {
             authority.check(encoded).orElseThrow(() -> new MalformedException("not a credential")));
   }
 
-  /** Whether that device signed the record for this group, was granted it, and is not revoked. */
-  public boolean vouchFor(Credential author, String group, SignedRecord record) {
-    return author.grants(group) && !isRevoked(author) && record.isSignedBy(author, group);
+  /** Whether that device signed the record for this group, and was granted it. */
+  public static boolean hasSigned(Credential author, String group, SignedRecord record) {
+    return author.grants(group) && record.isSignedBy(author, group);
   }
 }

@@ -137,6 +137,11 @@ public final class BulkLinks implements Service, Bulk {
   }
 
   @Override
+  public long nowUs() {
+    return station.nowUs();
+  }
+
+  @Override
   public Map<String, Integer> revoked() {
     return station.revocations.generations();
   }

@@ -112,7 +112,9 @@ final class Omissions {
   private void judge(Feed feed) {
     open.remove(feed);
     if (feed.equals(posts.feeds.find(feed.key()))) {
-      if (isMissed(feed) || posts.feeds.entitlement.wasOwedToLost(feed.header.recipients(), self)) {
+      if (isMissed(feed)
+          || (posts.firstToHold(feed) > 1
+              && posts.feeds.entitlement.wasOwedToLost(feed.header.recipients(), self))) {
         feed.onLost(posts.arrivals.next(true), true);
         feed.extent.ownFromSeq = 0;
       }

@@ -108,6 +108,10 @@ final class Reach {
     return exchange.hasCompany() && members.contains(member) && !exchange.isHung(member);
   }
 
+  boolean isHung(String member) {
+    return exchange.hasCompany() && members.contains(member) && exchange.isHung(member);
+  }
+
   /** Whether those that are not in the view have had the time to be. */
   boolean isSteady() {
     return records.nowUs() >= steadyUs;

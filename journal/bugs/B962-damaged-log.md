@@ -1,0 +1,11 @@
+# B962: a damaged log undid saves without a word
+
+**How it showed.** After a crash, one flipped bit in the write-ahead log cost five saved messages, and fired a released will.
+
+**Cause.** SQLite takes the first bad frame for the end of the log.
+
+**Fix.** The node counts the commits beyond it, and reports the loss if there are more than a crash can leave. The file then counts as set back, so its wills wait for a member (B740). The saves themselves cannot be had again, except from other members, since later pages build on the damaged one. Damage in the very last commit looks like a torn write.
+
+**Test.** `DiskTest.aDamagedLogIsReportedAndATornOneIsNot`.
+
+**Found by.** The `t3-operator` tester, a model.

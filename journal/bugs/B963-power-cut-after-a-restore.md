@@ -1,0 +1,11 @@
+# B963: a power cut after a restore lost later saves
+
+**How it showed.** Power was cut seconds after a restore. The database and its keys came back empty, with all that had been confirmed since.
+
+**Cause.** `tar` syncs nothing, and the node synced only its log.
+
+**Fix.** Before a connection's first commit, the node syncs the file, its keys and their directories.
+
+**Test.** `DiskIT.aRestoredStoreIsSyncedBeforeAnythingIsConfirmed`.
+
+**Found by.** The `t3-operator` tester, a model.
