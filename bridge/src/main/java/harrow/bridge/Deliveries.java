@@ -98,7 +98,7 @@ final class Deliveries {
 
   private void onLive(Event.Message message, Value value) {
     if (!Mirror.isTopic(value)) {
-      onMessage(message);
+      onMessage(message, plain -> sessions.offer(value.cleared() ? plain.withoutBody() : plain));
       return;
     }
     boolean fromHere = lanes.of(message.group()).onMessage(message);

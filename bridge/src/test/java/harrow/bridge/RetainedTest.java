@@ -62,6 +62,17 @@ class RetainedTest extends Rig {
   }
 
   @Test
+  void theClearingOfAnotherProgramsValueIsNotPassedOnAsThatValue() {
+    Payload open = new Payload.Text("open");
+    for (boolean cleared : new boolean[] {false, true}) {
+      var value = new Value("g", "ford", new Stamp("1"), "b", cleared, open, Optional.empty());
+      broker.on(new StoreEvent.Live(message(OTHER, open), value));
+    }
+
+    assertThat(heard()).isEqualTo(publish("g", "open") + publish("g", ""));
+  }
+
+  @Test
   void aValueThatThisSideMissedReplacesItsStaleOne() {
     live(value(1, "4.2"));
     stored(value(2, "9.9"));
