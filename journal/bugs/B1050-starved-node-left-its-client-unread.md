@@ -12,4 +12,12 @@ A second fault hid behind it. The socket asks whether the node is short of proce
 **Fix.** After a long cycle, a node that is short of processor time reads a socketful, shared among its clients (O12). A starved node always counts as short.
 *Cost:* its cycles grow by up to 256 KiB of requests.
 
+| | missed | longest wait, s |
+| --- | --- | --- |
+| before | 0; 538; 0; 0 | 33; 44; 79; 30 |
+| with the socketful alone | 0; 0; 0; 0 | 21; 37; 61; 44 |
+| with both | 0; 0; 0; 0; 0 | 6; 9; 6; 5; 9 |
+
+The machine was shared. Other work took part of the slow node's core in the second and third of the first four runs.
+
 **Test.** `StarvedNodeTest.aStarvedOneReadsAllThatCameDuringItsLastCycle`, `PressureTest.aStarvedNodeIsShortOfProcessorTimeHoweverFullItsPackets`.

@@ -8,3 +8,6 @@
 Another figure, the bytes of a comparison of registers, holds again since the wait left the tree's door.
 
 **Test.** `TakeoverTest.evenOnLongPathsIfTheFirstLeavesPolitely`, listed in `security`'s `open-bugs.txt`, and those two bars, which are expected to break. A looser bar beside each still holds.
+
+**`crowd-2` has the same cause,** in 5 draws of 24. In the three that were traced, a joiner called the roll 0.4 s after the join. It passed by 8 to 14 joiners that were still being asked about, and their second view followed at once.
+A root could wait for those only if reports told it of them, which is not built.

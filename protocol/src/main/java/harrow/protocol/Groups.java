@@ -14,6 +14,7 @@ import harrow.protocol.station.Starvation;
 import harrow.protocol.station.Station;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,9 @@ final class Groups {
 
   /** The view that each group last took messages for. It only saves a search. */
   private final Map<Long, Group> byView = new HashMap<>();
+
+  /** O11: while checks run short, the groups that wait for a key go first in every other poll. */
+  private boolean favoursKeys;
 
   Groups(Station station, Links links, Runnable onChange) {
     this.station = station;
@@ -98,9 +102,12 @@ final class Groups {
 
   /** Each group in turn has the first call on what is scarce. */
   void takeTurns() {
-    if (station.checks.refill(Starvation.isShownBy(station.agenda.pressure()))
-        || station.clientsWereFull
-        || links.budget().room() <= 0) {
+    boolean spent = station.checks.refill(Starvation.isShownBy(station.agenda.pressure()));
+    favoursKeys = spent && station.isChangingViews && !favoursKeys;
+    if (favoursKeys) {
+      return;
+    }
+    if (spent || station.clientsWereFull || links.budget().room() <= 0) {
       station.clientsWereFull = false;
       Collections.rotate(groups, 1);
     } else if (station.linksWereFull && groups.size() > 1) {
@@ -128,8 +135,9 @@ final class Groups {
   /** Polls the groups that are due, and returns whether any did more than pass messages on. */
   boolean poll() {
     boolean steered = false;
-    for (int i = 0; i < groups.size(); i++) {
-      Group group = groups.get(i);
+    List<Group> order = favoursKeys ? keysFirst() : groups;
+    for (int i = 0; i < order.size(); i++) {
+      Group group = order.get(i);
       if (!group.isDue()) {
         continue;
       }
@@ -137,12 +145,19 @@ final class Groups {
       steered |= group.mustSteer();
       if (!links.actFor(group.name(), group::poll)) {
         ended.add(group.name());
-        groups.remove(i--);
+        order.remove(i--);
+        groups.remove(group);
         byView.values().remove(group);
         onChanged();
       }
     }
     return steered;
+  }
+
+  private List<Group> keysFirst() {
+    List<Group> order = new ArrayList<>(groups);
+    order.sort(Comparator.comparing(group -> !group.isChanging()));
+    return order;
   }
 
   /**

@@ -175,8 +175,19 @@ public final class Admission {
   private double windowFor(Send send) {
     double share = EQUAL_PART / members + EARNED_PART * own / Math.max(1, recent);
     double window = told * share * patienceOf(send);
+    window = isUntriedBulk(send) ? Math.min(window, Log.BATCH_WEIGHT) : window;
     window = hasOvershot() ? Math.min(window, ceiling) : window;
     return send.priority() == Priority.URGENT ? Math.max(window, Limit.LEAST_WEIGHT) : window;
+  }
+
+  /**
+   * Until a path has been found wanting, each group's senders are told all of it. Bulk takes no
+   * such benefit of the doubt: in several groups at once it would queue ahead of their keys.
+   */
+  private boolean isUntriedBulk(Send send) {
+    return send.priority() == Priority.BULK
+        && told != Limit.NONE
+        && sampleOf(Priority.BULK).weight == 0;
   }
 
   /** Under overload it is the perishable sends that give way, whoever sends them. */

@@ -6,6 +6,7 @@ import harrow.protocol.frame.TreeFrame.Lead;
 import harrow.protocol.roster.Rank;
 import harrow.protocol.roster.UplinkClass;
 import harrow.protocol.station.Contact;
+import harrow.protocol.station.Promised;
 import harrow.protocol.station.Starvation;
 import harrow.protocol.station.Station;
 import java.util.Comparator;
@@ -96,6 +97,7 @@ public final class Candidacy {
     long fit =
         tree.children().stream()
             .filter(each -> !Starvation.isShownBy(each.link.peerPressure()))
+            .filter(each -> !tree.isRoot() || station.nowUs() - each.starvedUs > Promised.SPLIT_US)
             .count();
     // Where all are overloaded one has a quiet moment now and then, and a root's move costs a view.
     return fit > (tree.isRoot() ? tree.children().size() / 2 : 0);

@@ -233,9 +233,12 @@ public final class ParentSelector {
       searchUs = agenda.nowUs();
     }
     Tree.Edge backup = tree.backup();
-    boolean backed = backup != null && !backup.link.isSuspect();
+    boolean backed = backup != null && !backup.link.isSuspect() && !isOverdue(backup);
     Tree.Edge held = backed || parent == null || offers.isInDoubt(parent.link) ? backup : parent;
-    Offer taken = held == null || held.link.isSuspect() ? null : held.asOffer();
+    Offer taken =
+        held == null || held.link.isSuspect() || (held == backup && !backed)
+            ? null
+            : held.asOffer();
     search.poll(candidates(taken), tree.roundTripUs(), this::askIfPresent);
     List<Offer> all = new ArrayList<>(offers.usable());
     for (Sweep.Target target : search.targets()) {
@@ -266,6 +269,13 @@ public final class ParentSelector {
     } else if (parent == null && leaversWay == null && !search.isPending(tree.roundTripUs())) {
       tree.endSearch();
     }
+  }
+
+  /** A link that was lately very slow becomes suspect only after the roll call is over. */
+  private boolean isOverdue(Tree.Edge backup) {
+    return backup.lead == null
+        && !backup.link.hasAnswered(backup.sinceUs)
+        && agenda.due(backup.sinceUs + Promised.FADE_US + tree.roundTripUs());
   }
 
   /**

@@ -13,6 +13,7 @@ import harrow.protocol.roster.Rank;
 import harrow.protocol.stability.AckSender;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Promised;
+import harrow.protocol.station.Starvation;
 import harrow.protocol.station.Station;
 import java.util.ArrayList;
 import java.util.List;
@@ -101,6 +102,9 @@ public final class Tree {
 
     /** Its answer to the latest question about its load. */
     int busyPercent = 100;
+
+    /** When it last said that it was starved (L20). */
+    long starvedUs = Agenda.LONG_AGO;
 
     private long longerSinceUs = Agenda.NEVER;
 
@@ -277,6 +281,9 @@ public final class Tree {
     }
     for (Child child : children) {
       longestUs = Math.max(longestUs, child.roundTripUs(station.nowUs(), span.us()));
+      if (Starvation.isShownBy(child.link.peerPressure())) {
+        child.starvedUs = station.nowUs();
+      }
     }
     boolean respanned = span.follow(station.nowUs(), longestUs, open && isSure());
     if (respanned || rerouted || place.sure() != isSure()) {

@@ -81,13 +81,29 @@ class OverloadTest {
     }
   }
 
+  /** B1055: its flush had a sixth of the checks. */
+  @Test
+  void oneGroupsKeyDoesNotWaitForTheOthersMessages() {
+    for (int i = 0; i < 600; i++) {
+      send(machines.get(i % machines.size()), "a");
+    }
+    overload(500 * MS);
+    SlowMachine leaver = machines.removeLast();
+    leaver.whenFree(nowUs -> leaver.engine().leave(nowUs, "a", "asked"));
+    overload(5 * SECOND);
+    assertThat(machines).allMatch(machine -> machine.all(Event.View.class).size() == 1);
+  }
+
   private void overload(long forUs) {
     for (long us = 0; us < forUs; us += CHECK_US / 5) {
       SlowMachine machine = machines.get(random.nextInt(machines.size()));
-      String group = GROUPS.get(random.nextInt(GROUPS.size()));
-      Send send = new Send(++offered, 1, new Payload(new byte[64], false), HOLD_MS, 0);
-      machine.whenFree(nowUs -> machine.engine().send(nowUs, group, send));
+      send(machine, GROUPS.get(random.nextInt(GROUPS.size())));
       network.run(CHECK_US / 5);
     }
+  }
+
+  private void send(SlowMachine machine, String group) {
+    Send send = new Send(++offered, 1, new Payload(new byte[64], false), HOLD_MS, 0);
+    machine.whenFree(nowUs -> machine.engine().send(nowUs, group, send));
   }
 }

@@ -15,6 +15,7 @@ import harrow.protocol.api.Send;
 import harrow.protocol.network.Network;
 import harrow.protocol.roster.Rank;
 import harrow.testing.Draw;
+import harrow.testing.OpenBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -39,6 +40,7 @@ class StarvedMemberTest {
   /** Of the last machine to start, which is the visitor. */
   private Engine.Settings settings;
 
+  private boolean restarts = true;
   private int tokens;
   private int offered;
   private int confirmed;
@@ -105,6 +107,40 @@ class StarvedMemberTest {
   }
 
   @Test
+  @OpenBug(id = "B545", failsWith = "groups that it still numbers")
+  void soItDoesIfNoViewHasAnotherCause() {
+    form();
+    SlowMachine root = senders.getLast();
+    root.awayUs = 400 * MS;
+    restarts = false;
+    offer(40);
+
+    assertThat(GROUPS.stream().filter(group -> root.internals().view(group).isSequencer()))
+        .as("groups that it still numbers")
+        .isEmpty();
+  }
+
+  /** B1056: the next root would be no better off, and the move costs a view. */
+  @Test
+  void itStaysIfTheOthersHaveOnlyAQuietMoment() {
+    form();
+    SlowMachine root = senders.getLast();
+    List<String> own =
+        GROUPS.stream().filter(group -> root.internals().view(group).isSequencer()).toList();
+    senders.forEach(each -> each.awayUs = 400 * MS);
+    restarts = false;
+    offer(40);
+
+    senders.forEach(each -> each.awayUs = each == root ? each.awayUs : 0);
+    network.run(SECOND);
+    GROUPS.forEach(group -> visitor.engine().leave(network.nowUs(), group, "asked"));
+    network.run(10 * SECOND);
+
+    assertThat(own).isNotEmpty().allMatch(group -> root.internals().view(group).isSequencer());
+    assertThat(own).allMatch(group -> root.view(group).members().size() == senders.size());
+  }
+
+  @Test
   void aJoinerThatOutranksTheRootDoesNotLeaveItOut() {
     form();
     senders.getLast().awayUs = 400 * MS;
@@ -146,9 +182,9 @@ class StarvedMemberTest {
 
   private void offer(int perSecond) {
     for (int step = 0; step < 20 * SECONDS; step++) {
-      if (step % 80 == 40) {
+      if (restarts && step % 80 == 40) {
         visitor.kill();
-      } else if (step % 80 == 79) {
+      } else if (restarts && step % 80 == 79) {
         visitor.boot(settings, Entropy.seeded(Draw.seed(step)));
         GROUPS.forEach(group -> visitor.engine().join(network.nowUs(), group));
       }
