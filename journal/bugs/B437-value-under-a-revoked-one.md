@@ -10,6 +10,6 @@ It cannot simply stand again. "Road open", then "mined" from a radio that is sto
 
 It costs up to two notes when a key changes its author, and an author's disk keeps up to 64 MiB of replaced payloads. Keeping them at every member would spare the value if its author never returns, which is still open, but would leave cleared secrets on every disk.
 
-**Test.** `RevokedAuthorTest.whatAThiefOverwroteIsToldToEveryMemberWithItsClearing`. `OpenStoreBugsTest` has the absent author, and is expected to fail.
+**Test.** `RevokedAuthorTest.whatAThiefOverwroteIsToldToEveryMemberWithItsClearing`. `OpenStoreBugsTest` has the absent author and the value's own return, which are expected to fail.
 
 **Found by.** A model that read the documents against the promises.

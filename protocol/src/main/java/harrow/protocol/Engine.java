@@ -296,6 +296,15 @@ public final class Engine implements Protocol {
   }
 
   @Override
+  public void retract(long nowUs, String name, long token) {
+    moveTo(nowUs);
+    if (groups.find(name) instanceof Group group) {
+      group.retract(token);
+      station.agenda.soon();
+    }
+  }
+
+  @Override
   public void throttle(long nowUs, String name, boolean on) {
     moveTo(nowUs);
     Group group = groups.find(name);

@@ -144,6 +144,9 @@ final class KeptSends {
         keyOrder.onSaved(copy);
         byToken.put(rest.token(), saved);
         dispatched.put(id, saved);
+        if (!keyOrder.mayGoOut(copy)) {
+          retractReplacedBy(copy);
+        }
         desk.sends.identify(rest, id.text());
 
         // Its life runs on wherever the live copy waits (H9).
@@ -258,6 +261,16 @@ final class KeptSends {
     }
     settle(own);
     return true;
+  }
+
+  /** So it waits only for a copy that has left this node, and not for a backlog. */
+  private void retractReplacedBy(KeyOrder.Copy copy) {
+    byToken.entrySet().stream()
+        .filter(each -> copy.replacesLessUrgent(each.getValue().copy))
+        .map(Map.Entry::getKey)
+        .sorted()
+        .toList()
+        .forEach(token -> desk.retract(group, token));
   }
 
   private void settle(Saved own) {

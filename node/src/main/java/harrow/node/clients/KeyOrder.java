@@ -15,7 +15,13 @@ import java.util.stream.Stream;
  */
 final class KeyOrder {
   /** A saved message. Its key may be empty, and its time rises with each that this node saves. */
-  record Copy(String key, StoreQueue.Lane lane, long timeUs) {}
+  record Copy(String key, StoreQueue.Lane lane, long timeUs) {
+    boolean replacesLessUrgent(Copy other) {
+      return key.equals(other.key)
+          && timeUs > other.timeUs
+          && lane.priority().compareTo(other.lane.priority()) < 0;
+    }
+  }
 
   private record Deferred(Copy copy, Runnable action) {}
 

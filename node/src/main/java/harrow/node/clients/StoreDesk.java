@@ -359,6 +359,10 @@ final class StoreDesk implements Bulk.Listener {
     switchboard.dispatch(nowUs, session, group, send);
   }
 
+  void retract(String group, long token) {
+    switchboard.protocol().retract(nowUs, group, token);
+  }
+
   void ask(Session session, Request request) {
     switchboard.handle(nowUs, session, request);
   }

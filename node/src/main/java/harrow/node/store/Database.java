@@ -264,8 +264,9 @@ final class Database {
 
   private void readEpoch(OpenDatabase opened) throws SQLException {
     try (ResultSet rows = opened.prepare(SavedTime.SELECT).executeQuery()) {
-      if (SavedTime.read(rows, sealer) instanceof SavedTime saved) {
-        highWater.onOpened(saved.nowUs());
+      SavedTime saved = SavedTime.read(rows, sealer);
+      highWater.onOpened(saved == null ? 0 : saved.nowUs());
+      if (saved != null) {
         epochUs = saved.epochUs(time, replacements == 0 ? 0 : time.elapsedUs().getAsLong());
       }
     }

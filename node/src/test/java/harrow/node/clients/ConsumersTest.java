@@ -373,6 +373,31 @@ class ConsumersTest {
     assertThat(((PostReader.Message) held.getLast()).leftUs()).isLessThan(12 * SECOND);
   }
 
+  @Test
+  void anUrgentReplacementWaitsForNoBacklogOfBulk() {
+    Client hearer = consumer("sub");
+    var bulk =
+        new Request.Send(
+            GROUP, "r", new Payload(new byte[60_000], false), 30_000, 0, Priority.BULK, "");
+    for (int i = 0; i < 24; i++) {
+      ask(sender, new KeptRequest.Keep(bulk, 60, "convoy " + i, null));
+    }
+    var cancel =
+        new Request.Send(
+            GROUP,
+            "r",
+            new Payload("cancel".getBytes(UTF_8), true),
+            30_000,
+            0,
+            Priority.URGENT,
+            "");
+    ask(sender, new KeptRequest.Keep(cancel, 60, "convoy 23", null));
+    pair.runFor(9 * SECOND);
+
+    assertThat(textsOf(hearer).indexOf("cancel")).isBetween(0, 1);
+    assertThat(textsOf(hearer).size()).as("all but the replaced one").isEqualTo(24);
+  }
+
   private void keepSince(long ageMs, int keepS, String text) {
     Payload payload = new Payload(text.getBytes(UTF_8), true);
     var date = OptionalLong.of(pair.nowUs / MS - ageMs);

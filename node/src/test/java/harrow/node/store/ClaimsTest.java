@@ -196,6 +196,19 @@ class ClaimsTest {
     assertThat(first.replicas.claimsByGroup()).isEqualTo(Map.of(Camp.GROUP, List.of()));
   }
 
+  @Test
+  void aStoreThatWasBegunAfreshIsNoRestoredOne() throws IOException {
+    camp.runFor(60 * SECOND);
+    first.tell(replica -> replica.claims().discard(ID));
+    first.kill();
+    Files.delete(first.file());
+    first.start();
+    connect(first);
+    first.reboot();
+
+    assertThat(mayFireAlone()).isTrue();
+  }
+
   private boolean mayFireAlone() {
     var both = new Belonging(Map.of("first", 0, "second", 0), Set.of(), new TreeMap<>());
     first.tell(replica -> replica.kept().onBelonging(both));

@@ -56,6 +56,9 @@ public interface Protocol {
   /** Refuses the sends of one client that are still held. */
   void withdraw(long nowUs, String group, long client);
 
+  /** Refuses that send if it is still held. */
+  default void retract(long nowUs, String group, long token) {}
+
   /** While on, deliveries go on but are not acknowledged, which soon stops the group's senders. */
   void throttle(long nowUs, String group, boolean on);
 

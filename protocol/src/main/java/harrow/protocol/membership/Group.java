@@ -201,6 +201,11 @@ public final class Group {
     observeSealsSince(sealed);
   }
 
+  public void retract(long token) {
+    passUs = LONG_AGO;
+    outbox.retract(token);
+  }
+
   public void throttle(boolean on) {
     passUs = LONG_AGO;
     views.throttle(on);

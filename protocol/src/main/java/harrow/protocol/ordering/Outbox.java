@@ -304,6 +304,21 @@ public final class Outbox {
     lines.values().removeIf(line -> line.held.isEmpty());
   }
 
+  public void retract(long token) {
+    for (Line line : List.copyOf(lines.values())) {
+      if (line.held.stream().filter(entry -> entry.send.token() == token).findAny().orElse(null)
+          instanceof Held entry) {
+        line.held.remove(entry);
+        line.weight -= entry.weight();
+        line.clients.merge(entry.send.client(), -entry.weight(), Integer::sum);
+        line.clients.remove(entry.send.client(), 0);
+        line.firstExpiryUs = station.nowUs();
+        lines.values().removeIf(each -> each.held.isEmpty());
+        refuse(entry.send, "it was retracted");
+      }
+    }
+  }
+
   /** A client may send a short burst and hang up. The limit alone keeps none of that back. */
   private void sendLast(List<Held> last, @Nullable View open) {
     Line rest = new Line();
