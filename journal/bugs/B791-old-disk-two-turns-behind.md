@@ -7,6 +7,7 @@
 **Cause.** A join shows only the last leave before it (G8). In both cases the node starts with a leave, and is shown a join with another tag.
 
 **Why it is open.** Outbidding such a join is the first error, and yielding is the second. A tag for every earlier leave does not fit a serial number's 27 bits, and earlier builds refuse a longer registration.
+A member could say for how long it has known the join (G15). That would settle only the second case, and only within one boot, so it was not built.
 Since B695 the first error also applies to a noted leave, if that came from an empty disk.
 
 **Test.** `OutlastingTest.aDiskThatIsPutBackDoesNotRepeatTheFirstOfTwoLeaves` and `soDoesOneFromADiskThatHasLostALeaveAndAJoin`, which are expected to fail.

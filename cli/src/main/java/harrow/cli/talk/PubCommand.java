@@ -148,6 +148,7 @@ public final class PubCommand implements Callable<Integer> {
   private Event.@Nullable View current;
   private volatile boolean allConfirmed = true;
   private volatile boolean keptForTooFew;
+  private volatile boolean keptAlone;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -183,6 +184,7 @@ public final class PubCommand implements Callable<Integer> {
       if (view == null && !NodeOption.await(client.status()).peers().isEmpty()) {
         search = Collections.min(List.of(Quorum.SEARCH, hold()));
       }
+
       client.onAbsence(this::hearAbsence);
       client.afterEachBatch(printer::flush);
       NodeOption.await(client.visit(group));
@@ -196,6 +198,10 @@ public final class PubCommand implements Callable<Integer> {
         open.arriveAndAwaitAdvance();
         printer.flush();
       }
+      if (keptAlone && isRefused(client)) {
+        throw new IOException(
+            "a peer says that this node is revoked, so what it keeps may reach nobody");
+      }
     }
     if (fellShort.get() > 0) {
       throw new IOException(
@@ -205,6 +211,14 @@ public final class PubCommand implements Callable<Integer> {
                   needed == 2 ? "nobody else in " + group : "fewer than " + needed + " members"));
     }
     return !allConfirmed ? 1 : keptForTooFew ? KEPT_FOR_TOO_FEW : 0;
+  }
+
+  private static boolean isRefused(Client client) {
+    return client
+        .status()
+        .thenApply(now -> now.peers().stream().anyMatch(peer -> peer.reach().equals("refuses_us")))
+        .exceptionally(_ -> false)
+        .join();
   }
 
   private Duration hold() {
@@ -264,6 +278,17 @@ public final class PubCommand implements Callable<Integer> {
           label(line) + "too large: a message holds at most 64 KiB, so split it up");
     }
     Duration holdLeft = hold().minus(quorum.await(search));
+    if (minMembers != null && view == null && quorum.isMadeUpByVisitors()) {
+      // The node counts visitors too, and would send it now.
+      holdLeft = holdLeft.minus(quorum.await(hold()));
+    }
+    if (minMembers != null && quorum.isMadeUpByVisitors()) {
+      open.register();
+      report(
+          line,
+          new Fate(new Outcome.Refused("too few members are here, apart from visitors"), null));
+      return;
+    }
     Send send =
         new Send(
             group,
@@ -352,6 +377,9 @@ public final class PubCommand implements Callable<Integer> {
     }
     if (id != null && !complete && outcome instanceof Outcome.Confirmed heard && !heard.alone()) {
       keptForTooFew = true;
+    }
+    if (id != null && outcome instanceof Outcome.Confirmed heard && heard.alone()) {
+      keptAlone = true;
     }
     if (json) {
       var result = Json.outcome(outcome).put("group", group);

@@ -21,6 +21,7 @@ final class Quorum {
   private final int size;
   private final Set<String> counted = new HashSet<>();
   private boolean present;
+  private int inView;
 
   /** For how long it has waited since enough were last there. */
   private long waitedNs;
@@ -35,6 +36,7 @@ final class Quorum {
     passing.forEach(counted::remove);
     counted.add(view.me().name());
     present = suffice(view.members());
+    inView = view.members().size();
     if (present) {
       waitedNs = 0;
       notifyAll();
@@ -55,6 +57,10 @@ final class Quorum {
       waitedNs += present ? 0 : sleptNs;
     }
     return Duration.ofNanos(tookNs);
+  }
+
+  synchronized boolean isMadeUpByVisitors() {
+    return !present && inView >= size;
   }
 
   synchronized boolean holds(Outcome.Confirmed sent) {

@@ -3,6 +3,7 @@ package harrow.cli.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.cli.node.Machine.Ended;
+import harrow.testing.OpenBug;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -43,6 +44,61 @@ class StaleNewsIT {
     Ended ended = run(answers::get, "harrow pub ops --keep 1h hi");
 
     assertThat(ended.status()).as(ended.output()).isEqualTo(complete ? 0 : 3);
+  }
+
+  @Test
+  void pubFailsIfItKeptAMessageAtANodeThatItsPeersRefuse() throws Exception {
+    String refused =
+        "{'event':'status','node':'ana','peers':[{'name':'ben','reach':'refuses_us'}]}";
+    String alone = view("'ben'", true).replace(",'ben/1'", "");
+    Map<String, String> answers =
+        Map.of("status", refused, "join", alone, "send", SAVED + "\n" + STABLE);
+
+    Ended ended = run(answers::get, "harrow pub ops --keep 1h --hold 0 hi");
+
+    assertThat(ended.status()).as(ended.output()).isOne();
+    assertThat(ended.output()).contains("revoked");
+  }
+
+  @Test
+  void aVisitorDoesNotReleaseAMessageThatNeedsAnotherMember() throws Exception {
+    String visited = view("", true).replace("}", ",'passing':['ben']}");
+    Map<String, String> answers = Map.of("status", STATUS, "join", visited, "send", STABLE);
+
+    Ended ended = run(answers::get, "harrow pub ops --min-members 2 --hold 0.2 --json hi");
+
+    assertThat(ended.output()).contains("refused").doesNotContain("stable");
+    assertThat(ended.status()).isOne();
+  }
+
+  @Test
+  @OpenBug(id = "B1000", failsWith = "while only a visitor is there")
+  void norDoesOneThatComesLater() throws Exception {
+    try (Machine machine = new Machine(directory)) {
+      var ana = machine.device("ana").start();
+      Path output = directory.resolve("pub");
+      Process pub =
+          machine.start(
+              output,
+              machine.launcher,
+              "pub",
+              "ops",
+              "--socket=" + ana.socket,
+              "--min-members=2",
+              "--json",
+              "hi");
+      try (Line client = ana.connect()) {
+        while (!client.status().toString().contains("min_members")) {
+          Thread.sleep(20);
+        }
+      }
+      try (Line visitor = machine.device("ben").with("peer", ana.listen).start().connect()) {
+        visitor.say("{'op':'join','group':'ops','passing':true}");
+        pub.waitFor();
+      }
+
+      assertThat(Files.readString(output)).as("while only a visitor is there").contains("refused");
+    }
   }
 
   @Test

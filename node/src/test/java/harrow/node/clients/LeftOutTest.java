@@ -10,6 +10,7 @@ import harrow.crypto.Entropy;
 import harrow.node.clients.Pair.Client;
 import harrow.node.store.InlineStore;
 import harrow.node.store.MachineTime;
+import harrow.protocol.api.Address;
 import harrow.protocol.api.Payload;
 import harrow.protocol.kept.MessageId;
 import harrow.protocol.store.Had;
@@ -97,6 +98,25 @@ class LeftOutTest {
     keep("amid");
     pass(15);
     assertThat(toldTo(reader)).containsOnly("amid");
+  }
+
+  /** The message seems younger than the join, since its age stood still on the way. */
+  @Test
+  void norOneThatHearsLateOfWhatItsCompanionHadKept() {
+    net.cutOff.add(net.ana);
+    net.cutOff.remove(cy);
+    dan.protocol().seek(net.nowUs, Address.v4(0x0a000004, 7400));
+    keep("before");
+    Client reader = follow();
+    reader.awaitMembers(2);
+    for (int step = 0; step < 30; step++) {
+      disks.get("dan").hangs = true;
+      net.runFor(4 * SECOND);
+      disks.get("dan").hangs = false;
+      net.runFor(MS);
+    }
+    pass(15);
+    assertThat(toldTo(reader)).isEmpty();
   }
 
   @Test

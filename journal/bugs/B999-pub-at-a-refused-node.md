@@ -1,0 +1,9 @@
+# B999: `pub --keep` succeeds at a node that its peers refuse
+
+**Found by** a tester, a model.
+
+**Cause.** A revoked node that has not had the statement still saves messages, and `pub` took that for enough.
+
+**Fix.** If a message was kept alone, and a peer says that this node is revoked, `pub` says so and exits with 1.
+
+**Test.** `StaleNewsIT.pubFailsIfItKeptAMessageAtANodeThatItsPeersRefuse`.
