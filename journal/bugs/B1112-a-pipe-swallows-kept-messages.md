@@ -6,6 +6,8 @@
 
 **Cause.** A write to a pipe was taken for the consumer's word, and a pipe takes 64 KiB.
 
-**Fix.** `sub` acknowledges a line once the pipe shows that it was read. A reader that takes a line within a second is given one at a time, so that it cannot buffer more. Waiting longer would hang programs that read only after `sub` has ended; one that has never read, and is still there at the end, has the output as it would a file. It costs a turn of both programs for each kept message.
+**Fix.** `sub` acknowledges a line once the pipe shows that it was read. For one second in all it gives one line at a time, so that `head` takes no more than it prints. At its end it waits 10 s for the reader, or 1 s at a signal. One that is still there has the rest as it would a file, since it may be waiting for `sub` to end.
+
+**What failed.** A second tester broke the first version. Giving every line its turn starved a reader that polls. Acknowledging nothing unread at a signal repeated all that a slow reader then handled.
 
 **Test.** `PipesIT.whatAReaderHasLeftInThePipeComesAgain`.

@@ -3,6 +3,7 @@ package harrow.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import harrow.testing.OpenBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -43,6 +44,21 @@ class StoppingNodeTest extends PlayedNode {
     assertThat(told).containsExactly("b.f.1");
     var _ = client.join("g");
     assertThat(request().path("after").asText()).isEqualTo("e-1");
+  }
+
+  @Test
+  @OpenBug(id = "B666", failsWith = "handled, and never acknowledged")
+  void soIsOneThatCameLive() throws Exception {
+    client.keeping().listen("g", event -> told.add(event.toString()));
+    Files.delete(socket);
+    node.shutdownInput();
+    say("{'event':'message','group':'g','from':'b/1','proved':true,'text':'x','id':'b.f.1'}");
+    say("{'event':'left','group':'g','reason':'shutdown'}");
+    while (!(events.take() instanceof Event.Left)) {
+      // Those of the connection come first.
+    }
+
+    assertThat(told).as("handled, and never acknowledged").isEmpty();
   }
 
   @Test

@@ -45,8 +45,12 @@ import picocli.CommandLine.Parameters;
       "  harrow sub ops --json | jq -r 'select(.event == \"view\").members'"
     })
 public final class SubCommand implements Callable<Integer> {
-  /** If a reader takes longer over a line, the next run repeats those that it has yet to read. */
-  private static final Duration SLOWEST_READER = Duration.ofSeconds(10);
+  /**
+   * How long the end waits to see whether the reader of a pipe goes away without the last lines.
+   */
+  private static final Duration READER_WAIT = Duration.ofSeconds(10);
+
+  private static final Duration READER_WAIT_AT_SIGNAL = Duration.ofSeconds(1);
 
   @Parameters(arity = "1..*", paramLabel = "GROUP", description = "The groups to listen to.")
   private List<String> groups = List.of();
@@ -109,7 +113,7 @@ public final class SubCommand implements Callable<Integer> {
             client,
             groups,
             () -> {
-              uptake.finish(Duration.ZERO);
+              uptake.finish(READER_WAIT_AT_SIGNAL);
               printer.abort();
             });
         for (var joined : groups.stream().map(client::join).toList()) {
@@ -118,7 +122,7 @@ public final class SubCommand implements Callable<Integer> {
         try {
           NodeOption.await(done);
         } finally {
-          uptake.finish(SLOWEST_READER);
+          uptake.finish(READER_WAIT);
         }
       }
     }

@@ -4,16 +4,12 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
  * Counts a kept message as had once it has been read, since a pipe's contents end with its reader.
  */
 final class Uptake {
-  /** A reader that is this quick is given one message at a time, so that it buffers no more. */
-  private static final Duration TURN = Duration.ofSeconds(1);
-
   private static final long LOOK_NS = 10_000_000;
 
   private record Unread(long endBytes, Runnable whenRead) {}
@@ -24,6 +20,11 @@ final class Uptake {
   /** The pipe bounds it. */
   private final Queue<Unread> unread = new ArrayDeque<>();
 
+  /**
+   * For so long in all, the reader gets one message at a time, so that {@code head} takes no more.
+   */
+  private long turnsNs = Duration.ofSeconds(1).toNanos();
+
   private volatile boolean ending;
 
   Uptake(LongSupplier writtenBytes) {
@@ -32,7 +33,7 @@ final class Uptake {
 
   /** Runs the task, on any thread, once all that has been written so far has been read. */
   void then(Runnable task) {
-    if (addFirst(task) && !await(TURN, () -> true)) {
+    if (addFirst(task) && !awaitTurn()) {
       Thread.startVirtualThread(() -> {
         while (!settle() && pipe.hasReader()) {
           LockSupport.parkNanos(LOOK_NS);
@@ -52,31 +53,27 @@ final class Uptake {
     return ending;
   }
 
-  /**
-   * Waits while the reader goes on. One that is there and has never read is waiting for this
-   * process to end, and has the output as it would a file.
-   */
+  /** A reader that outlasts the patience has the rest as it would a file, and may await our end. */
   void finish(Duration patience) {
     ending = true;
-    if (await(TURN, pipe::hasReader)) {
-      return;
-    }
-    if (pipe.hasReader() && pipe.unreadBytes() >= writtenBytes.getAsLong()) {
+    if (!await(patience.toNanos()) && pipe.hasReader()) {
       settleUpTo(Long.MAX_VALUE);
-    } else {
-      var _ = await(patience, pipe::hasReader);
     }
   }
 
-  /** Returns whether all was read before the reader had stood still for so long. */
-  private boolean await(Duration patience, BooleanSupplier worthIt) {
-    long sinceNs = System.nanoTime();
-    for (long before = -1; !settle(); ) {
-      long left = pipe.unreadBytes();
-      sinceNs = left < before ? System.nanoTime() : sinceNs;
-      before = left;
-      long waitedNs = System.nanoTime() - sinceNs;
-      if (waitedNs >= patience.toNanos() || !worthIt.getAsBoolean()) {
+  private boolean awaitTurn() {
+    long beganNs = System.nanoTime();
+    boolean wasRead = await(turnsNs);
+    turnsNs -= System.nanoTime() - beganNs;
+    return wasRead;
+  }
+
+  /** Returns whether all was read in that time. */
+  private boolean await(long patienceNs) {
+    long beganNs = System.nanoTime();
+    while (!settle()) {
+      long waitedNs = System.nanoTime() - beganNs;
+      if (waitedNs >= patienceNs || !pipe.hasReader()) {
         return settle();
       }
       LockSupport.parkNanos(Math.min(waitedNs, LOOK_NS));

@@ -20,7 +20,7 @@ class PipesIT {
   static void keepNine(@TempDir Path directory) {
     field = new Field(directory);
     ana = field.ana;
-    ana.run("harrow ca init ca && harrow ca issue ca --groups ops,maps --out keys ana");
+    ana.run("harrow ca init ca && harrow ca issue ca --groups ops,maps,gauges --out keys ana");
     ana.startNode();
     ana.sees(1);
     ana.start("seq 9 | harrow pub ops --keep 1h").shows("line 9");
@@ -48,6 +48,23 @@ class PipesIT {
             .formatted(sub));
 
     assertThat(firstOf(sub)).isEqualTo("3");
+  }
+
+  @Test
+  void soDoesAllThatAFailingReaderNeverRead() {
+    String sub = "harrow sub ops --consumer failing";
+    ana.run(sub + " --count 9 2>said | { until [ -s said ]; do sleep 0.1; done; sleep 4; }");
+
+    assertThat(firstOf(sub)).isEqualTo("1");
+  }
+
+  @Test
+  void aReaderThatPollsIsNotGivenOneAtATime() {
+    ana.start("seq 500 | harrow pub gauges --keep 1h").shows("line 500");
+
+    ana.start("harrow sub gauges | while dd bs=64k count=1 status=none; do sleep 0.5; done")
+        .shows("(?m)^500$")
+        .kill();
   }
 
   @Test
