@@ -4,8 +4,8 @@
 
 **Cause.** Any feed that had been owed to the lost device raised one.
 
-**Fix.** It does so only if the addendum leaves some of the feed out.
+**Fix.** It does so only if the addendum leaves some of the feed out, and the device has not had all of it from a holder that knew of no revocation.
 
-**Test.** `HuntTest`, with seed 3137.
+**Test.** `HuntTest`, with seeds 3137 and 10545.
 
-**Found by.** The store's hunt, seeds 3137 and 6603.
+**Found by.** The store's hunt, seeds 3137, 6603, 10545 and 12249.
