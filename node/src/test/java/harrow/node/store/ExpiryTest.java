@@ -124,4 +124,14 @@ class ExpiryTest extends KeptCamp {
     camp.settle();
     assertThat(unread(bo)).containsExactly("lasting");
   }
+
+  @Test
+  void norIsALongBacklog() {
+    List<String> backlog = sendMany(ana, "report", 300);
+    deliver(ana, send(ana, "brief", 3, ""), ana);
+    camp.settle();
+
+    assertThat(unread(ana)).filteredOn(each -> !backlog.contains(each)).isEmpty();
+    assertThat(unread(ana)).hasSameSizeAs(backlog);
+  }
 }

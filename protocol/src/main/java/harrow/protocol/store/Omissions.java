@@ -112,10 +112,12 @@ final class Omissions {
   private void judge(Feed feed) {
     open.remove(feed);
     if (feed.equals(posts.feeds.find(feed.key()))) {
-      boolean wasOwed = posts.firstToHold(feed) > 1 && posts.feeds.entitlement.wasOwedToLost(feed.header.recipients(), self);
-// A holder that has yet to hear of a revocation gives the lost device's to its replacement.
-boolean lacksSome = feed.had.firstAbsent(1) <= Math.max(1, feed.extent.lastSeq);
-if (lacksSome && (wasOwed || isMissed(feed))) {
+      boolean wasOwed =
+          posts.firstToHold(feed) > 1
+              && posts.feeds.entitlement.wasOwedToLost(feed.header.recipients(), self);
+      // A holder that has yet to hear of a revocation gives the lost device's to its replacement.
+      boolean lacksSome = feed.had.firstAbsent(1) <= Math.max(1, feed.extent.lastSeq);
+      if (lacksSome && (wasOwed || isMissed(feed))) {
         feed.onLost(posts.arrivals.next(true), true);
         feed.extent.ownFromSeq = 0;
       }

@@ -21,9 +21,7 @@ public final class Unread {
 
   private static final long FLOOR_PAGE_BYTES = 32 << 10;
 
-  /**
-   * A reader that has yet to acknowledge more of the messages that are held may get a needless gap.
-   */
+  /** Beyond so many, it is quicker to list all that is held of a feed. */
   private static final int MAX_LOOKUPS = 256;
 
   private final String consumer;
@@ -179,14 +177,31 @@ public final class Unread {
             feed.expiredSeq, feed.header.kind() == FeedHeader.Kind.KEYED ? feed.had.last() : 0);
     long seq = numbers.firstAbsent(feed.extent.ownFromSeq);
     for (int left = MAX_LOOKUPS;
-        left > 0
-            && seq <= lastSeq
+        seq <= lastSeq
             && posts.find(feed, seq) instanceof HeldPost held
             && held.row().dueUs() > posts.records.nowUs();
         left--) {
+      if (left == 0) {
+        Spans covered = unexpired(posts, feed);
+        covered.addAll(numbers);
+        return covered.firstAbsent(seq) > lastSeq;
+      }
       seq = numbers.firstAbsent(seq + 1);
     }
     return seq > lastSeq;
+  }
+
+  private static Spans unexpired(Posts posts, Feed feed) {
+    Spans held = posts.rows.numbersIn(feed.key());
+    posts.rows.dueBy(
+        posts.records.nowUs(),
+        row -> {
+          if (row.feed() == feed.key()) {
+            held.remove(row.seq());
+          }
+          return true;
+        });
+    return held;
   }
 
   private Cursor loadPlace(ConsumerNotes notes) {
