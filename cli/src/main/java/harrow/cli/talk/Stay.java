@@ -16,6 +16,17 @@ final class Stay {
 
   private final CompletableFuture<Void> over = new CompletableFuture<>();
 
+  /** Waits for a first join. If its node goes away instead, the library joins when it is back. */
+  static void begin(CompletableFuture<?> join) throws IOException, InterruptedException {
+    try {
+      NodeOption.await(join);
+    } catch (IOException e) {
+      if (!new Event.Left("", String.valueOf(e.getMessage()), false).nodeWentAway()) {
+        throw e;
+      }
+    }
+  }
+
   void on(Event event) {
     if (event instanceof Event.Left left && !left.nodeWentAway() && !ExitHook.caused(left)) {
       over.completeExceptionally(putOut(left));

@@ -117,7 +117,7 @@ public final class SubCommand implements Callable<Integer> {
               printer.abort();
             });
         for (var joined : groups.stream().map(client::join).toList()) {
-          NodeOption.await(joined);
+          Stay.begin(joined);
         }
         try {
           NodeOption.await(done);
