@@ -23,7 +23,7 @@ A held call stops the whole group ([B171](bugs/B171-a-waiting-node-holds-its-gro
 
 **What else was tried.** Letting the call go 1.25 s after a member's first new edge gave heals of 5.7 and 7.4 s in `merge-storm`, against 6.3 s, and was dropped.
 Vetting a member that a view had only just left out made splits late by a round trip, in 5 of 10 draws of `hunt-342-shrunk`. It is now spared if its link never lost touch, which is the fact that B525's timer had guessed at.
-A held call keeps twenty talking members waiting for over 2 s, in 3 of 8 draws of `crowd-3`. Declining unvetted joiners' answers made that 1 of 8, and declining their calls too made 3 of 12 joins 9 s late. Both were undone. Not calling an unvetted joiner at all gives 2 of 18, and was kept.
+A held call keeps twenty talking members waiting for over 2 s, in 3 of 8 draws of `crowd-3`. Declining unvetted joiners' answers made that 1 of 8, and declining their calls too made 3 of 12 joins 9 s late. Both were undone. Not calling an unvetted joiner at all gave 2 of 18, and was kept. [B522](bugs/B522-asking-breaks-two-figures.md) has the rest.
 Making the view at once, and holding sends, was only reasoned: every member would have to hold its sends, deliveries and store, and clients would be shown the revoked device.
 Knocks every few seconds from every node broke the figures for idle traffic, and were thinned to those of D9.
 

@@ -64,6 +64,6 @@ These are observations from the logs, and no cause was confirmed by a second run
 - **The lab added to the collapse.** During the crashes its own time rose from 12% of a core to 36%, while the nodes' stayed near 22%. On 54 machines some cut came over a second late, and one 12.7 s. Why was not found. The earlier phases failed without that.
 - **The simulator was not asked first.** `storm-4000` on simulated machines would take about four times `storm-1000`'s 70 core-minutes, or more.
 
-One view ended as stalled, and one packet failed authentication. Neither was looked into. The three runs cost 43, 59 and 494 core-hours.
+One view ended as stalled, which was not looked into. One packet failed authentication, as [two did in another run](storm-1000.md). The three runs cost 43, 59 and 494 core-hours.
 
 On the simulator at `207391cc`, `slow-restart` held under ten fresh seeds, with heals of 5.3 to 7.7 s, and `busy-root` under three. `region-10000` at 1% of its load took 290 core-minutes.

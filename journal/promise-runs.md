@@ -37,7 +37,7 @@ P33 forbids TCP, and is older than relays. P25 objected to the splits that follo
 - A keyed message outlives a replacement that expires before it has reached every holder.
 
 **Also held:** deputies that enrol, grant, revoke and are revoked; kills in the middle of a file; a full disk; flipped bits in a store; five minutes on TCP; and, at `11739ab4`, state directories of `4fefa38b` and `564a5c32`.
-Those two runs tripped the search for clear text, which in this copy also looks for grants. The old builds' handshakes are the likely cause, but the packets were not inspected. Clients without a cursor had up to 130 repeats after a kill, as is allowed.
+Those two runs tripped the search for clear text, which in this copy also looks for grants. Their packets were not kept. Dials were captured later: each of three from `4fefa38b` showed the device's grants, and none of three from version 0.2 did. Clients without a cursor had up to 130 repeats after a kill, as is allowed.
 
 ### The freeze of wire 7
 

@@ -78,6 +78,6 @@ It kept every promise, missed nothing and made no needless view. That is one run
 - The slow start of two sites adds 10 to 20 s to the waits of a third of the groups, for about 12 s of the 200.
 - Even the calmest seconds of a whole network had a p99 of 2 s.
 
-`storm-300` with `dear-core.toml` behaves much like these machines, and takes ten core-minutes. It is the place to try more. Two packets failed authentication in this run, which was not looked into.
+`storm-300` with `dear-core.toml` behaves much like these machines, and takes ten core-minutes. It is the place to try more. Two packets failed authentication in this run. They were not kept, but a late packet does so if its index has passed to the same peer's next session (`LatePacketTest`). It is dropped, like a lost one.
 
 `storm-4000` was not run. Neither were `one-2000` and `region-10000`, and `slow-restart` ran under only a few seeds after each change, all of which passed.

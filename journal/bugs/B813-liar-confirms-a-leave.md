@@ -6,6 +6,8 @@
 
 **Cause.** `Departure` takes one member's word for all the others.
 
-**Why it is open.** No fix was built. A leaver could ask each member itself, but a handshake with each of hundreds does not fit 5 s on a thin link. Summed tags, as for `stable`, would fit, but earlier builds give none. The liar holds the key anyway, so the harm is the false word alone.
+**Tried, and undone.** The leaver took each member's word only for itself. The marked test then passed, as did 120 seeds of the hunt. But among 90 members on 600 ms and 256 kbit/s, three honest leaves of three ended unconfirmed, where all had been confirmed.
+
+**Why it is open.** Summed tags, as for `stable`, would fit, but earlier builds give none. The liar holds the key anyway, so the harm is the false word alone.
 
 **Test.** `MisplacedFrameTest.aLeaveIsNotConfirmedWhileAMemberStillSends`, which is expected to fail.

@@ -31,13 +31,7 @@ final class Sketches {
     List<Trial> all = new ArrayList<>();
     for (int seed : List.of(1, 2, 3)) {
       all.add(new Trial("slow-radio-" + seed, draw -> slowRadio(seed, draw)));
-      Bar brief = WAIT_MAX.below(2000);
-      // A call can wait at an edge that is being vetted (R7). The others' baselines break it too.
-      all.add(
-          seed == 3
-              ? new Trial("crowd-3", draw -> crowd(seed, draw, WAIT_MAX.below(3500)))
-                  .expectedToBreak("B522", brief)
-              : new Trial("crowd-" + seed, draw -> crowd(seed, draw, brief)));
+      all.add(new Trial("crowd-" + seed, draw -> crowd(seed, draw)));
     }
     for (int sites : List.of(2, 20)) {
       all.add(new Trial("short-freezes-" + sites, draw -> shortFreezes(sites, draw)));
@@ -73,7 +67,7 @@ final class Sketches {
   }
 
   /** Two hundred join at once, and the twenty who are talking wait briefly. */
-  private static Draw crowd(int seed, int draw, Bar wait) {
+  private static Draw crowd(int seed, int draw) {
     String scenario =
         """
         name = "crowd"
@@ -89,7 +83,7 @@ final class Sketches {
         event = [{at_s = 10, do = "join", groups = "all", members = 200}]
         """;
     Report report = run(scenario.formatted(seed), draw);
-    return withTraffic(report, wait)
+    return withTraffic(report, WAIT_MAX.below(2000))
         .demand(report.healMs().judged() == 1, UNEXPECTED, "the join was not judged");
   }
 

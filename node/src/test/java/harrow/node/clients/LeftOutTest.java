@@ -187,6 +187,22 @@ class LeftOutTest {
   }
 
   @Test
+  @OpenBug(id = "B520", failsWith = "gap .cy.")
+  void norDoesANewKey() {
+    Client reader = arrive();
+    keep("order");
+    disks.get("cy").close();
+    net.issueAgain("cy");
+    cy = net.restartLast("cy", true);
+    useDisk(cy, "cy");
+    net.join(cy);
+
+    heal();
+
+    assertThat(toldTo(reader)).containsExactly("order");
+  }
+
+  @Test
   void aWitnessThatWasRebootedStillCountsTheTimeForWhichItHadKnownIt() {
     Switchboard witness = net.add("wit");
     useDisk(witness, "wit");

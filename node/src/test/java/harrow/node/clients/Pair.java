@@ -147,6 +147,11 @@ final class Pair {
     runUntil(() -> nowUs >= endUs);
   }
 
+  /** It has that key from its next restart on. */
+  void issueAgain(String name) {
+    identities.put(name, ca.issueInLine(name, List.of(GROUP + "*"), entropy));
+  }
+
   private Switchboard start(String name, int host, int peer) {
     var identity = ca.issue(name, List.of(GROUP + "*"), entropy);
     identities.put(name, identity);

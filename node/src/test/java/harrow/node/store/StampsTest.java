@@ -1,5 +1,7 @@
 package harrow.node.store;
 
+import harrow.testing.OpenBug;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static harrow.node.store.Camp.YEAR_US;
 import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.SECOND;
@@ -111,6 +113,18 @@ class StampsTest {
     camp.settle();
     assertThat(ana.values()).isEqualTo(Map.of("road", "true", "river", "true", "other", "v"));
     assertThat(eve.values()).containsEntry("road", "true");
+  }
+
+  @Test
+  @OpenBug(id = "B1023", failsWith = "mal has stamped")
+  void noStampFreezesAKey() {
+    Node ana = camp.node("ana");
+    Node mal = camp.node("mal", 200_000 * YEAR_US);
+    mal.put("river", "lie");
+    camp.link(ana, mal);
+    camp.settle();
+
+    assertThatCode(() -> ana.put("river", "true")).doesNotThrowAnyException();
   }
 
   @Test

@@ -17,6 +17,7 @@ import harrow.protocol.roster.Roster;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Promised;
 import harrow.protocol.station.Station;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +58,7 @@ public final class Quarantine {
   private final Vetting vetting;
   private final Predicate<String> isLost;
   private final Map<Link, Wait> waits = new LinkedHashMap<>();
+  private final Map<Link, Long> admittedUs = new HashMap<>();
   private Roster roster = Roster.EMPTY;
 
   public Quarantine(Station station, Tree tree, Vetting vetting, Predicate<String> isLost) {
@@ -72,20 +74,30 @@ public final class Quarantine {
     Roster former = roster;
     vetting.onViewEnded(device -> lists(former, device));
     roster = next;
+    admittedUs.keySet().removeIf(device -> lists(next, device));
   }
 
   /** Whether a key may be made with that neighbour now. If not, the node begins to vet it. */
   public boolean admits(Link device) {
-    if (lists(roster, device) && !vetting.hasSlept()) {
+    if ((lists(roster, device) || wasJustAdmitted(device)) && !vetting.hasSlept()) {
       return true;
     }
     Wait wait = waits.getOrDefault(device, new Wait(agenda.nowUs()));
     if (vetting.clears(device, wait.sinceUs, isLost.test(device.name()))) {
+      admittedUs.put(device, agenda.nowUs());
       return true;
     }
     waits.put(device, wait);
     agenda.wakeAt(agenda.nowUs() + LOOK_US);
     return false;
+  }
+
+  /** A device that has been called is not vetted again for its answer, if it has kept in touch. */
+  private boolean wasJustAdmitted(Link device) {
+    return admittedUs.get(device) instanceof Long atUs
+        && agenda.nowUs() - atUs < Promised.SPLIT_US
+        && device.isLively()
+        && device.inTouchSinceUs() <= atUs;
   }
 
   /** A revocation that spares the listed credential spares every later one, but no earlier. */
@@ -142,6 +154,7 @@ public final class Quarantine {
   }
 
   public void onReset(Link link) {
+    admittedUs.remove(link);
     if (waits.get(link) instanceof Wait wait) {
       wait.drop();
     }
@@ -149,6 +162,7 @@ public final class Quarantine {
 
   /** Hands on the frames of those that have been vetted, as if they had only been slow to come. */
   public void poll(BiConsumer<Link, Frame.ForGroup> deliver) {
+    admittedUs.keySet().removeIf(device -> !wasJustAdmitted(device));
     for (Link device : List.copyOf(waits.keySet())) {
       boolean stays = isNeighbour(device) && !device.isRevoked();
       if ((!stays || admits(device))
