@@ -7,6 +7,11 @@ import harrow.crypto.CertificateAuthority;
 import harrow.crypto.Entropy;
 import harrow.crypto.Revocation;
 import harrow.node.store.Camp.Node;
+import harrow.protocol.api.Payload;
+import harrow.protocol.api.Priority;
+import harrow.protocol.store.Draft;
+import harrow.protocol.store.Stamp;
+import harrow.protocol.store.Will;
 import harrow.testing.OpenBug;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -187,12 +192,16 @@ class ReissueTest extends KeptCamp {
   }
 
   /** Cy, like a node of an earlier version, cannot tell the deputy's end from a loss. */
-  @Test
-  void aMemberThatWasAwayClearsNoneOfItsValues() {
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1})
+  void aMemberThatWasAwayClearsNoneOfItsValues(long claim) {
     Node di = camp.node(camp.ca.issue("di", GRANTS, Entropy.seeded(7)), 0);
     var deputy = camp.ca.appoint(List.of("di"), GRANTS, camp.entropy);
+    di.tell(replica -> replica.claims().claim(1, "gauge", null));
     for (int i = 0; i < 20; i++) {
-      di.put("ford-" + i, "closed");
+      Draft draft =
+          new Draft("ford-" + i, new Payload(new byte[] {'1'}, true), false, Draft.FOR_EVER);
+      di.tell(replica -> replica.put(draft, claim));
     }
     camp.link(di, ana, cy);
     camp.settle();
@@ -211,6 +220,46 @@ class ReissueTest extends KeptCamp {
     camp.settle();
 
     assertThat(ana.values()).hasSize(20).containsEntry("ford-0", "open").isEqualTo(cy.values());
+  }
+
+  @Test
+  void signingThemAgainUndoesNoWillAndNoExpiryOnAnotherSide() {
+    Node di = camp.node(camp.ca.issue("di", GRANTS, Entropy.seeded(7)), 0);
+    var _ = camp.ca.appoint(List.of("di"), GRANTS, camp.entropy);
+    di.put(Camp.expiring("gate", "drive", 25));
+    for (int i = 1; i <= 16; i++) {
+      int id = i;
+      var will = new Will(Camp.expiring("truck-" + id, "stop", HOUR_S), Priority.NORMAL);
+      ana.tell(replica -> replica.claims().claim(id, "driver-" + id, will));
+      camp.nowUs += 1000;
+      di.put("truck-" + i, "drive");
+    }
+    camp.link(di, ana);
+    camp.settle();
+    di.kill();
+    for (int i = 1; i <= 16; i++) {
+      int id = i;
+      ana.tell(replica -> replica.claims().fire(id, 0));
+    }
+    Node again = camp.node(camp.ca.issue("di", GRANTS, Entropy.seeded(7)), 0);
+    var gate = stampOf(again, "gate");
+    camp.link(again, cy);
+    camp.settle();
+
+    camp.link(again, ana);
+    camp.settle();
+
+    assertThat(again.values()).hasSize(16).doesNotContainValue("drive").isEqualTo(ana.values());
+    assertThat(stampOf(again, "gate")).as("so an erased copy beats it").isEqualTo(gate);
+  }
+
+  private static Stamp stampOf(Node node, String key) {
+    return node.page().values().stream()
+        .filter(value -> value.record().draft().key().equals(key))
+        .findFirst()
+        .orElseThrow()
+        .record()
+        .stamp();
   }
 
   @Test

@@ -1,16 +1,16 @@
 package harrow.node.store;
 
-import harrow.testing.OpenBug;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static harrow.node.store.Camp.YEAR_US;
 import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import harrow.node.store.Camp.Node;
 import harrow.protocol.store.LiveRecord;
 import harrow.protocol.store.Stamp;
+import harrow.testing.OpenBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -153,7 +153,7 @@ public final class Claims {
       return Optional.empty();
     }
     long earlierUs = note.firedUs != 0 ? note.firedUs : unsavedUs;
-    long timeUs = earlierUs != 0 ? earlierUs : justAfter(note, held);
+    long timeUs = earlierUs != 0 ? earlierUs : timeOfWill(note, held);
     Held fired = records.sign(note.content(RecordKind.VALUE, timeUs, draft));
     if (earlierUs != 0 && held != null && held.record().beats(fired.record())) {
       return Optional.empty();
@@ -215,6 +215,11 @@ public final class Claims {
       }
     }
     return false;
+  }
+
+  /** It also beats the {@linkplain Renewals renewal} of the value that it replaces. */
+  private long timeOfWill(Note note, @Nullable Held replaced) {
+    return Math.max(note.stamp.timeUs() + 1, records.justAfter(replaced) + Renewals.STEP_US);
   }
 
   private long justAfter(Note note, @Nullable Held replaced) {

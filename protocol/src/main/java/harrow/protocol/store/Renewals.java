@@ -10,6 +10,9 @@ import java.util.Queue;
  * device's.
  */
 final class Renewals {
+  /** It beats a clearing of the value, which has that one's time. */
+  static final long STEP_US = 1;
+
   private final Records records;
   private final Queue<Slot> slots = new ArrayDeque<>();
   private boolean hasLooked;
@@ -31,9 +34,7 @@ final class Renewals {
         rows < Posts.BATCH_ROWS && bytes < Posts.BATCH_BYTES && slots.poll() instanceof Slot slot;
         rows++) {
       if (records.shelf.get(slot) instanceof Held held && isDue(held)) {
-        long timeUs = held.record().stamp().timeUs() + 1;
-        Draft draft = held.whatIsLeftAt(records.nowUs(), false);
-        records.restate(StandIn.restored(StandIn.putUs(held)).at(timeUs, draft));
+        records.restate(renewalOf(held));
         bytes += held.record().weight();
       }
     }
@@ -47,16 +48,23 @@ final class Renewals {
         && !records.successors.isVoid(author);
   }
 
-  /** A value that names a claim is a will's, and must go on naming it. */
+  /** One that expires may have done so at the others, and a later stamp would revive it. */
   private boolean isDue(Held held) {
     Content content = held.record().content();
     return isFormerSelf(held.author())
         && content.kind() == RecordKind.VALUE
-        && (content.claimant().isEmpty() || StandIn.of(held) != null)
         && !content.draft().clear()
+        && !content.draft().expires()
         && !held.record().erased()
-        && held.dueUs() > records.nowUs()
         && records.clock.canSucceed(content.timeUs());
+  }
+
+  private static Content renewalOf(Held held) {
+    Content was = held.record().content();
+    long timeUs = was.timeUs() + STEP_US;
+    return was.claimant().isEmpty()
+        ? StandIn.restored(was.timeUs()).at(timeUs, was.draft())
+        : new Content(was.kind(), timeUs, was.draft(), was.claimant(), was.claimedUs());
   }
 
   void onRollback() {

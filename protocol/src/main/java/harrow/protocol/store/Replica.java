@@ -272,7 +272,12 @@ public final class Replica {
       return Math.min(restUntilUs, exchange.advance(true, false));
     }
     records.savedClock.load();
-    boolean isDropping = dropRevoked() || (failure == null && records.renewals.advance());
+    boolean isDropping =
+        dropRevoked()
+            || (failure == null
+                && exchange.hasCompany()
+                && exchange.isInStep()
+                && records.renewals.advance());
     long expiryUs = records.shelf.nextDueUs();
     if (nowUs >= Math.max(expiryUs, sweepUs)) {
       expiryUs = records.expire();
