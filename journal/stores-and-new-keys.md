@@ -15,6 +15,7 @@
 It never sees a deputy's credentials. So a deputy's lines now follow from X25519 between the two of them, and the authority gives all eleven that the warrant allows.
 
 **What failed.** Letting a key prefer a database that it had begun itself. One start with unreadable key files makes an empty one, which then hid the real store.
+A tester, a model, also broke the first list three ways. It was in no order, so an abandoned store could win. And it guessed the last revocation from the ledger, so it left out a deputy in use, or took in a revoked key. It now goes by generation, and the authority notes its revocations in `losses`.
 
 **Cost.** The authority's key opens any device's state directory, where before it opened only those of `ca issue`. It could always enrol under that name and fetch what the device is owed. Its Ed25519 key is now used for X25519 too.
 

@@ -6,6 +6,8 @@
 
 **Cause.** An appointment moves a name on in the ledger, and the end took that for a new issue.
 
-**Fix.** The end spares a name only if the authority itself has issued it since. A device that only the second deputy has issued again therefore gets a gap.
+**Fix.** The end spares a name only if the authority itself has issued it since.
 
-**Test.** `DeputyTest.itsEndIsALossUnlessTheAuthorityHasIssuedTheNameAgain`.
+**Still open.** The authority cannot know what the second deputy has issued, so such a device counts as lost too, and what it had saved is void. The `access` tester showed that, and the command now warns. Letting any later credential of the same key restore it would also bring back what a thief wrote on a device that was then recovered.
+
+**Test.** `DeputyTest.itsEndIsALossUnlessTheAuthorityHasIssuedTheNameAgain`. `ReissueTest.whatItSignedStandsIfTheNextDeputyHasIssuedItAgain` is expected to fail.

@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -40,6 +41,7 @@ public final class CertificateAuthority {
   private final SortedMap<String, Entry> ledger;
   private final List<Credential> issued = new ArrayList<>();
   private final List<Warrant> appointed = new ArrayList<>();
+  private final Map<String, Entry> losses = new TreeMap<>();
 
   /** Empty unless this is a deputy. */
   private final Map<String, Warrant> warrants = new TreeMap<>();
@@ -121,23 +123,51 @@ public final class CertificateAuthority {
       return Inheritance.NONE;
     }
     int block = last.generation() / BLOCK;
-    List<Secret> secrets = new ArrayList<>();
-    List<Credential> earlier = issued.stream().filter(each -> each.name().equals(name)).toList();
+    NavigableMap<Integer, List<Secret>> byGeneration = new TreeMap<>();
     Set<ByteBuffer> holders = new HashSet<>();
-    for (Credential each : isDeputy() ? List.<Credential>of() : earlier.reversed()) {
-      if (holders.add(ByteBuffer.wrap(each.holder()))) {
-        key.agree(each.dhKey()).ifPresent(it -> secrets.add(StoreKey.bequest(it, each)));
+    for (Credential each : isDeputy() ? List.<Credential>of() : issued.reversed()) {
+      if (each.name().equals(name) && holders.add(ByteBuffer.wrap(each.holder()))) {
+        byGeneration.put(
+            each.generation(),
+            key.agree(each.dhKey()).map(it -> StoreKey.bequest(it, each)).stream().toList());
       }
     }
-    // The line of a key that an earlier version made, whose node leaves no bequest.
-    secrets.add(DeviceKey.sharedHalfOf(Lines.of(seed, name, block)));
-    int firstBlock = earlier.isEmpty() ? block : earlier.getFirst().block();
     for (Warrant each : appointed) {
-      if (each.name().equals(name) && each.lastGeneration() / BLOCK + 1 >= firstBlock) {
-        Lines.allOfDeputy(key, each).map(DeviceKey::sharedHalfOf).forEach(secrets::add);
+      if (each.name().equals(name)) {
+        byGeneration.put(
+            each.lastGeneration(),
+            Lines.allOfDeputy(key, each).map(DeviceKey::sharedHalfOf).toList());
       }
     }
-    return new Inheritance(secrets.stream().limit(Inheritance.MAX_SECRETS).toList());
+    // An earlier version's node leaves no bequest, and its deputy made lines as an authority does.
+    Stream<Secret> ownLines =
+        Stream.of(lineOf(name, block), Lines.of(seed, name, block)).map(DeviceKey::sharedHalfOf);
+    Stream<Secret> latestFirst =
+        byGeneration.tailMap(lastLost(name), false).reversed().values().stream()
+            .flatMap(List::stream);
+    return new Inheritance(
+        Stream.concat(latestFirst, ownLines).limit(Inheritance.MAX_SECRETS).toList());
+  }
+
+  private int lastLost(String name) {
+    return losses.get(name) instanceof Entry loss ? loss.generation() : -1;
+  }
+
+  /** The last revocations of the names whose entries have since moved on. */
+  SortedMap<String, Entry> earlierLosses() {
+    SortedMap<String, Entry> earlier = new TreeMap<>(losses);
+    earlier.entrySet().removeIf(each -> each.getValue().equals(ledger.get(each.getKey())));
+    return earlier;
+  }
+
+  /** Takes back {@link #earlierLosses}, and adds those that the ledger still shows. */
+  void recallLosses(Map<String, Entry> earlier) {
+    losses.putAll(earlier);
+    ledger.forEach((name, entry) -> {
+      if (entry.revoked()) {
+        losses.put(name, entry);
+      }
+    });
   }
 
   private Identity enrol(String name, List<String> grants, DeviceKey device) {
@@ -202,11 +232,7 @@ public final class CertificateAuthority {
 
   /** Takes back what {@link #issued} returned in an earlier run, before anything is signed. */
   public void recall(Bundle earlier) {
-    issued.addAll(
-        0,
-        earlier.credentials().stream()
-            .filter(each -> ledger.get(each.name()) instanceof Entry last && !last.revoked())
-            .toList());
+    issued.addAll(0, earlier.credentials());
   }
 
   /** Takes back the warrants of a deputy that it has appointed in an earlier run. */
@@ -216,7 +242,8 @@ public final class CertificateAuthority {
 
   /** Every credential that it remembers and has not revoked. */
   public Bundle issued() {
-    return Bundle.sign(key, issued);
+    return Bundle.sign(
+        key, issued.stream().filter(each -> each.generation() > lastLost(each.name())).toList());
   }
 
   /** The latest of those that could share a group with a device that has these grants. */
@@ -380,7 +407,7 @@ public final class CertificateAuthority {
             new Entry(generation, true),
             (known, shown) -> known.generation() > shown.generation() ? known : shown);
     if (entry.revoked()) {
-      issued.removeIf(each -> each.name().equals(name));
+      losses.put(name, entry);
     }
   }
 

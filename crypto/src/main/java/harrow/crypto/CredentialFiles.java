@@ -31,6 +31,7 @@ public final class CredentialFiles {
   private static final String OPEN_KEY = "authority-key";
   private static final String LOCKED_KEY = "locked-authority-key";
   public static final String LEDGER = "ledger";
+  private static final String LOSSES = "losses";
   private static final int MAX_LEDGER_BYTES = 64 << 20;
 
   private CredentialFiles() {}
@@ -158,11 +159,21 @@ public final class CredentialFiles {
   private static CertificateAuthority assemble(Path directory, Secret seed)
       throws CredentialException {
     CertificateAuthority ca = assembleAsWritten(directory, seed);
+    ca.recallLosses(loadLosses(directory));
     Path ledger = directory.resolve(LEDGER);
     return ca.from(
         ca.isDeputy()
             ? LedgerOrigin.asNoted(ledger)
             : LedgerOrigin.load(ledger, GenerationClock.of(seed), Instant.now()));
+  }
+
+  /** No command may fail for want of it, least of all a revocation. */
+  private static Map<String, Entry> loadLosses(Path directory) {
+    try {
+      return readLedger(directory.resolve(LOSSES));
+    } catch (CredentialException absentOrDamaged) {
+      return Map.of();
+    }
   }
 
   private static CertificateAuthority assembleAsWritten(Path directory, Secret seed)
@@ -233,12 +244,10 @@ public final class CredentialFiles {
   /** For an authority that was loaded from there. */
   public static void saveLedger(Path directory, CertificateAuthority ca)
       throws CredentialException {
-    StringBuilder ledger = new StringBuilder();
-    ca.ledger()
-        .forEach((name, entry) ->
-            ledger.append(
-                name + " " + entry.generation() + (entry.revoked() ? " revoked\n" : " valid\n")));
-    TextFiles.write(directory.resolve(LEDGER), ledger.toString(), PUBLIC);
+    if (!ca.isDeputy() && !ca.earlierLosses().isEmpty()) {
+      writeLedger(directory.resolve(LOSSES), ca.earlierLosses());
+    }
+    writeLedger(directory.resolve(LEDGER), ca.ledger());
     if (ca.isDeputy() || !ca.origin().isGuess()) {
       ca.origin().save(directory.resolve(LEDGER));
     }
@@ -322,6 +331,15 @@ public final class CredentialFiles {
       throw TextFiles.damaged(file);
     }
     return key;
+  }
+
+  private static void writeLedger(Path file, Map<String, Entry> entries)
+      throws CredentialException {
+    StringBuilder text = new StringBuilder();
+    entries.forEach((name, entry) ->
+        text.append(
+            name + " " + entry.generation() + (entry.revoked() ? " revoked\n" : " valid\n")));
+    TextFiles.write(file, text.toString(), PUBLIC);
   }
 
   private static Map<String, Entry> readLedger(Path file) throws CredentialException {

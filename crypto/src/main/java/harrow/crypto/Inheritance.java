@@ -1,7 +1,6 @@
 package harrow.crypto;
 
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,8 +13,8 @@ public record Inheritance(List<Secret> secrets) {
   private static final String FILE = "inheritance";
   private static final String KIND = "inheritance-1";
 
-  /** Overflow leaves out the oldest. */
-  static final int MAX_SECRETS = 32;
+  /** Seven deputies' lines, and what else fits one line of text. Overflow leaves out the oldest. */
+  static final int MAX_SECRETS = 88;
 
   /** The file holds no secret, since it is encrypted to that credential's key. */
   public void save(Path directory, Credential heir) throws CredentialException {
@@ -31,15 +30,17 @@ public record Inheritance(List<Secret> secrets) {
     TextFiles.writeLine(directory.resolve(FILE), KIND, sealed, TextFiles.PUBLIC);
   }
 
-  /** There is none if the file is left over from another key. */
-  static Inheritance load(Path directory, DeviceKey key) throws CredentialException {
-    Path file = directory.resolve(FILE);
-    if (!Files.exists(file)) {
+  /**
+   * There is none if the file is damaged, or another key's. The node warns of any store so lost.
+   */
+  static Inheritance load(Path directory, DeviceKey key) {
+    byte[] sealed;
+    try {
+      sealed = TextFiles.readLine(directory.resolve(FILE), KIND);
+    } catch (CredentialException absentOrDamaged) {
       return NONE;
     }
-    byte[] plain =
-        OneTimeKey.openWith(key.dhSecret(), KIND, TextFiles.readLine(file, KIND))
-            .orElse(new byte[0]);
+    byte[] plain = OneTimeKey.openWith(key.dhSecret(), KIND, sealed).orElse(new byte[0]);
     List<Secret> secrets = new ArrayList<>();
     for (int end = Secret.BYTES; end <= plain.length; end += Secret.BYTES) {
       secrets.add(new Secret(Arrays.copyOfRange(plain, end - Secret.BYTES, end)));

@@ -70,6 +70,18 @@ final class Enrolment {
     }
   }
 
+  static void warnOfItsStore(CertificateAuthority ca, String name, PrintWriter err) {
+    if (ca.ledger().get(name) instanceof CertificateAuthority.Entry last && !last.revoked()) {
+      err.println(
+          "warning: a new key opens the store of %s only if %s; if in doubt, keep the key by `harrow ca request --same-key`"
+              .formatted(
+                  name,
+                  ca.isDeputy()
+                      ? "this deputy made the old one"
+                      : "its node, and any deputy that made the old one, had been upgraded"));
+    }
+  }
+
   /** Issuing again changes grants or replaces a device, but takes nothing away from the old one. */
   static void warnIfEnrolled(CertificateAuthority ca, String name, PrintWriter err) {
     CertificateAuthority.Entry entry = ca.ledger().get(name);

@@ -55,7 +55,7 @@ final class IssueCommand implements Callable<Integer> {
       }
       for (String name : new LinkedHashSet<>(names)) {
         Enrolment.warnIfEnrolled(open.ca(), name, spec.commandLine().getErr());
-        warnOfItsStore(open.ca(), name);
+        Enrolment.warnOfItsStore(open.ca(), name, spec.commandLine().getErr());
         issued.add(open.ca().issueInLine(name, enrolment.grants(), entropy));
       }
       open.saveLedger();
@@ -68,20 +68,6 @@ final class IssueCommand implements Callable<Integer> {
           .println("issued " + each.name() + " in " + enrolment.directoryOf(each.name()));
     }
     return 0;
-  }
-
-  private void warnOfItsStore(CertificateAuthority ca, String name) {
-    if (ca.ledger().get(name) instanceof CertificateAuthority.Entry last && !last.revoked()) {
-      spec.commandLine()
-          .getErr()
-          .println(
-              "warning: the new key opens the store of %s only if %s; if in doubt, use `harrow ca request --same-key` instead"
-                  .formatted(
-                      name,
-                      ca.isDeputy()
-                          ? "this deputy made the old one"
-                          : "its node, and any deputy that made the old one, had been upgraded"));
-    }
   }
 
   /**

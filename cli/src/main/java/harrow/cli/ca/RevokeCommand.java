@@ -193,6 +193,7 @@ final class RevokeCommand implements Callable<Integer> {
         }
         WarrantFiles.load(record, ca.authority()).forEach(it -> revocations.add(ca.revoke(it)));
       }
+      warnOfHandovers(ca, revocations);
       // Two for one name share a file, which must end up with the later.
       revocations.removeIf(one ->
           revocations.stream()
@@ -206,6 +207,22 @@ final class RevokeCommand implements Callable<Integer> {
         WarrantFiles.markEnded(directory, deputy);
       }
       return new Revoked(before, ca.ledger(), named, revocations);
+    }
+  }
+
+  private void warnOfHandovers(CertificateAuthority ca, List<Revocation> revocations) {
+    List<String> handedOver =
+        revocations.stream()
+            .filter(each -> !Revocation.supersedesOnly(each.generation()))
+            .map(Revocation::name)
+            .filter(name -> ca.ledger().get(name) instanceof Entry last && !last.revoked())
+            .toList();
+    if (!handedOver.isEmpty()) {
+      spec.commandLine()
+          .getErr()
+          .println(
+              "warning: these count as lost even if a later deputy has issued them again, so announcing this voids what they saved before that: "
+                  + String.join(", ", handedOver));
     }
   }
 

@@ -50,6 +50,7 @@ final class SignCommand implements Callable<Integer> {
     try (OpenAuthority open = new OpenAuthority(directory, passphrase)) {
       open.recallAll(spec.commandLine().getErr());
       Enrolment.warnIfEnrolled(open.ca(), request.name(), spec.commandLine().getErr());
+      Enrolment.warnOfItsStore(open.ca(), request.name(), spec.commandLine().getErr());
       Inheritance inheritance = open.ca().inheritanceOf(request.name());
       Credential credential = open.ca().sign(request, enrolment.grants());
       open.saveLedger();

@@ -153,6 +153,43 @@ class ReissueTest extends KeptCamp {
         .containsEntry("ford", "closed");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 3})
+  void itOpensTheLatestStoreHoweverManyDeputiesItsNameHasHad(int issuer) {
+    Node first = issueDi();
+    first.put("ford", "open");
+    first.kill();
+    for (int i = 0; i < 4; i++) {
+      var deputy = camp.ca.appoint(List.of("di"), GRANTS, camp.entropy);
+      if (i == issuer) {
+        Node second = camp.node(deputy.issueInLine("di", GRANTS, camp.entropy), 0);
+        second.put("ford", "closed");
+        second.kill();
+      }
+    }
+
+    assertThat(issueDi().values()).containsEntry("ford", "closed");
+  }
+
+  @Test
+  @OpenBug(id = "B1021", failsWith = "order")
+  void whatItSignedStandsIfTheNextDeputyHasIssuedItAgain() {
+    var first = camp.ca.appoint(List.of("di"), GRANTS, camp.entropy);
+    Node di = camp.node(first.issue("di", GRANTS, Entropy.seeded(7)), 0);
+    meet(List.of(ana, di), List.of());
+    send(di, "order");
+    di.kill();
+    var next = camp.ca.appoint(List.of("di"), GRANTS, camp.entropy);
+    Node again = camp.node(next.issue("di", GRANTS, Entropy.seeded(7)), 0);
+
+    end(first, ana, again);
+    meet(List.of(ana, again), List.of());
+    camp.link(again, ana);
+    camp.settle();
+
+    assertThat(told(ana)).containsExactly("order");
+  }
+
   @Test
   void anEarlierVersionsStoreNeedOnlyHaveBeenOpened() throws IOException {
     Node first = leaveAnEarlierVersionsStore();

@@ -276,7 +276,7 @@ public final class Replica {
         dropRevoked()
             || (failure == null
                 && exchange.hasCompany()
-                && exchange.isInStep()
+                && exchange.hasPulledAll()
                 && records.renewals.advance());
     long expiryUs = records.shelf.nextDueUs();
     if (nowUs >= Math.max(expiryUs, sweepUs)) {
