@@ -84,13 +84,14 @@ class OverloadTest {
   /** B1055: its flush had a sixth of the checks. */
   @Test
   void oneGroupsKeyDoesNotWaitForTheOthersMessages() {
-    for (int i = 0; i < 600; i++) {
-      send(machines.get(i % machines.size()), "a");
+    for (int i = 0; i < 800; i++) {
+      SlowMachine sender = machines.get(i % (machines.size() - 1));
+      GROUPS.forEach(group -> send(sender, group));
     }
-    overload(500 * MS);
+    network.run(SECOND);
     SlowMachine leaver = machines.removeLast();
     leaver.whenFree(nowUs -> leaver.engine().leave(nowUs, "a", "asked"));
-    overload(5 * SECOND);
+    network.run(3 * SECOND);
     assertThat(machines).allMatch(machine -> machine.all(Event.View.class).size() == 1);
   }
 
