@@ -20,7 +20,7 @@ The first packet train fits in such a bucket, and so showed 110 kB/s of an uplin
 With all three, one run of the real stage had a slowest split of 2.95 s. The fault had shown in one run of three, so that alone proves little.
 
 A bucket of 32 kB passes the second train too, and 1 of 30 seeds is still late. To believe each train only as far as its own bytes go did not help: 2 of 30.
-To believe only a trial's last train made ample uplinks known later, and `hunt-342-shrunk` up to a second worse.
+To believe only a trial's last train made ample uplinks known later, and `hunt-342-shrunk` up to a second worse. [B879](bugs/B879-a-large-bucket-passes-for-a-wide-uplink.md) goes on from there.
 
 The change to the trains shifts the draws of every trial. `hunt-21` failed 2 of 150 draws both before and after it, but one of those became draw 1.
 Its baseline had no failure in 371 draws. Of the next 400, 4fefa38b fails three.

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * fifth of a second at the rate that the last one showed, so a thin uplink carries only the first,
  * which is four packets. One node does this for its site.
  *
- * <p>The first train counts only if it is also the last. A shaper's token bucket passes it at once,
- * however thin the uplink is.
+ * <p>A shaper's token bucket passes short trains at once, however thin the uplink is. So the first
+ * counts only if it is also the last, and a trial always goes on to its longest.
  */
 public final class PacketTrains {
   private static final int FIRST_PACKETS = 4;
@@ -81,7 +81,7 @@ public final class PacketTrains {
   }
 
   public void poll() {
-    if ((trials == TRIALS && peer == null) || isSettled() || controller.isLimited()) {
+    if ((peer == null && (trials == TRIALS || isSettled())) || controller.isLimited()) {
       train = null;
       peer = null;
       return;

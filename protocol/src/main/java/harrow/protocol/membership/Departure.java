@@ -8,6 +8,7 @@ import harrow.protocol.link.Channel;
 import harrow.protocol.link.Links;
 import harrow.protocol.ordering.View;
 import harrow.protocol.roster.Member;
+import harrow.protocol.roster.Rank;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.roster.Shape;
 import harrow.protocol.station.Agenda;
@@ -38,6 +39,7 @@ final class Departure {
 
   private long askUs;
   private int asking = 2;
+  private int askingFar = 2;
   private boolean firstHandOnly;
 
   /** Those who have left before us said so then, and will not again. */
@@ -134,13 +136,23 @@ final class Departure {
       choice.and(unconfirmed);
       List<Member> nearestFirst =
           new Shape(roster, last.me()).inTurn(roster.select(choice), asking, 2 * asking);
-      for (Member member : nearestFirst.subList(0, Math.min(asking, nearestFirst.size()))) {
-        ask(links.to(member.contact()));
-      }
-      asking = Math.min(2 * asking, roster.size());
+      askWaveOf(nearestFirst);
     }
     carriers.forEach(link -> link.watch(Promised.LONGEST_RTT_US));
     return unconfirmed.isEmpty();
+  }
+
+  /**
+   * A site that leaves together gets through its waves in a moment. So the uplink is crossed only
+   * once nobody is left here, and by waves of its own.
+   */
+  private void askWaveOf(List<Member> nearestFirst) {
+    long rank = roster.get(last.me()).rank();
+    long near = nearestFirst.stream().filter(each -> Rank.sameSite(each.rank(), rank)).count();
+    long wave = firstHandOnly ? asking : Math.min(asking, near > 0 ? near : askingFar);
+    nearestFirst.stream().limit(wave).forEach(member -> ask(links.to(member.contact())));
+    asking = Math.min(2 * asking, roster.size());
+    askingFar = near > 0 ? askingFar : Math.min(2 * askingFar, roster.size());
   }
 
   private void ask(Channel link) {

@@ -190,7 +190,6 @@ class NarrowUplinkTest {
   }
 
   @Test
-  @OpenBug(id = "B273", failsWith = "the longest wait")
   void evenIfTheUplinkWasWideWhenItWasMeasured() {
     assertNormalPassesBulk(0);
   }
@@ -230,12 +229,22 @@ class NarrowUplinkTest {
 
   /** A root that believes so numbers more than a flush can carry in the time of a split. */
   @Test
-  @OpenBug(id = "B879", failsWith = "the expected rate")
   void aShapersLargeBucketDoesNotPassForAWideUplink() {
+    assertBucketIsSeenThrough(32_000);
+  }
+
+  @Test
+  @OpenBug(id = "B879", failsWith = "the expected rate")
+  void norDoesOneThatHoldsAllTheTrains() {
+    field.run(Field.MINUTE);
+    assertBucketIsSeenThrough(256_000);
+  }
+
+  private void assertBucketIsSeenThrough(int burstBytes) {
     Machine hub = field.add("hub", "town").start().join(GROUP);
     Machine camp = field.add("ana", "camp");
     camp.uplinkRate = 16_000;
-    camp.uplinkBurstBytes = 32_000;
+    camp.uplinkBurstBytes = burstBytes;
     camp.uplinkQueueUs = SECOND;
 
     camp.start(hub).join(GROUP);

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.protocol.api.Event;
 import harrow.protocol.frame.Frame;
+import harrow.protocol.frame.LeaveFrame.Gone;
 import harrow.protocol.frame.RollCallFrame.Call;
 import harrow.protocol.frame.RollCallFrame.Decline;
 import harrow.protocol.frame.TreeFrame.Absent;
@@ -37,7 +38,23 @@ class ManyLeavesTest {
     mesh.awaitView(5 * SECOND, stayers);
   }
 
-  /** The stayers dial the leavers. On thin links a few dozen show what hundreds do on others. */
+  /** B881: a thousand such dials filled the uplinks when 270 of 300 left. */
+  @Test
+  void leaversAskNoOtherSiteWhileANeighbourStays() {
+    Mesh mesh = new Mesh(1, MS).withCrossings(280 * MS);
+    List<Host> hosts = mesh.sites(2, 10, 20 * SECOND);
+    List<Host> leavers = hosts.subList(10, 19);
+    List<Frame> heard = new ArrayList<>();
+    hosts.subList(0, 10).forEach(host -> new Implant(host).record(heard, _ -> true));
+
+    leavers.forEach(host -> host.leave(GROUP));
+    mesh.runFor(5 * SECOND);
+
+    assertThat(heard).filteredOn(Gone.class::isInstance).as("its head's word alone").hasSize(1);
+    assertThat(leavers).allMatch(host -> host.all(Event.Left.class).getFirst().confirmed());
+  }
+
+  /** The stayers must dial leavers to find each other, which is too slow on 64 kbit/s. */
   @Test
   @OpenBug(id = "B881", failsWith = "leaves that were confirmed")
   void nineInTenLeaveOnLongPaths() {
