@@ -6,6 +6,8 @@
 
 **Cause.** The site had yet to notice the crash, and replied that it hung from the root. The heir took it to be in the tree, and went on doing so once it was the root itself.
 
-**Fix.** Such a reply holds only for the root that it names. When the root changes, those members are invited anew and waited for (T7). *Cost:* a greeting for each.
+**Fix.** Such a reply holds only for the root that it names. When the root changes, those members are probed anew, and waited for if they answer (T7). *Cost:* a probe and a greeting for each.
+
+**What went wrong.** At first they were invited on the strength of their old answers. A root then waited over 2 s for a member that had since been cut off, and `hunt-21` failed 13 draws of 100, against 1. It now fails none of 200.
 
 **Test.** `NobodyLeftOutTest.aNewRootWaitsForOneThatWasSureOfTheOld`.

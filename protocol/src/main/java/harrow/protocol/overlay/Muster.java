@@ -181,10 +181,10 @@ public final class Muster {
     }
   }
 
-  /** Whoever said that it was under our last root is not under this one, and is invited anew. */
+  /** Whoever said that it was under our last root is not under this one, and may be lost too. */
   private void followRoot() {
     if (root != tree.place().root() && sweep != null) {
-      sweep.targets().stream().filter(Muster::isInside).forEach(each -> each.foundUs = NEVER);
+      sweep.tryAnew(Muster::isInside);
     }
     root = tree.place().root();
   }

@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Probes a list of members from the front, in waves that double, and tells who has answered. It is
@@ -165,6 +166,11 @@ final class Sweep {
       unsent += target.link.isFar() && target.isUnsent() ? 1 : 0;
     }
     complete = targets.size() == wanted.size();
+  }
+
+  /** Their answers so far no longer count. */
+  void tryAnew(Predicate<Target> stale) {
+    tried.values().removeIf(stale);
   }
 
   /** Whether the first few far members are still being given their time to answer. */

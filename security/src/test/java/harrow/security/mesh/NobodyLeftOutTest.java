@@ -82,6 +82,30 @@ class NobodyLeftOutTest {
     assertThat(heir.all(Event.View.class).size() - views).as("views for one crash").isOne();
   }
 
+  /** Its reply is no sign that it is still there. */
+  @Test
+  void butNotForLongIfThatIsLostToo() {
+    Mesh mesh = new Mesh(1, 150 * MS);
+    List<Host> hosts = mesh.sites(3, 1, 20 * SECOND);
+    Host root = hosts.getFirst();
+    Host heir = hosts.get(1);
+    Host far = hosts.getLast();
+    new Implant(far).tamper((_, _) -> List.of());
+    Implant atHeir = new Implant(heir);
+    atHeir.tamper((_, _) -> List.of());
+
+    root.freeze(true);
+    Place stale = new Place(List.of(root.rank(), far.rank()), true);
+    for (int step = 0; !heir.internals().links().to(root.contact()).isDown(); step++) {
+      assertThat(step).as("steps until the verdict").isLessThan(500);
+      atHeir.hear(far, new Hello(GROUP, stale, false, 5000));
+      mesh.runFor(10 * MS);
+    }
+    far.freeze(true);
+
+    mesh.awaitView(SECOND, List.of(heir));
+  }
+
   /** One leave begins a roll call, and a head's own comes that much later. */
   @ParameterizedTest
   @ValueSource(ints = {10, 20, 30, 40, 50, 60, 70})
