@@ -1,6 +1,7 @@
 package harrow.protocol.revocation;
 
 import static harrow.protocol.station.Agenda.LONG_AGO;
+import static harrow.protocol.station.Agenda.NEVER;
 
 import harrow.protocol.api.Address;
 import harrow.protocol.frame.Frame;
@@ -69,6 +70,8 @@ public final class Vetter implements Service, Vetting {
 
   /** Those that have yet to be counted, oldest first, and when the latest left. */
   private final ArrayDeque<Round> rounds = new ArrayDeque<>();
+
+  private long repeatUs = NEVER;
 
   private long roundUs = LONG_AGO;
 
@@ -221,7 +224,20 @@ public final class Vetter implements Service, Vetting {
         roundUs < countsFromUs ? Math.clamp(countsFromUs, roundUs + SHARED_US, nextUs) : nextUs)) {
       ask(unheard);
     }
+    if (roundUs >= countsFromUs && station.agenda.due(repeatUs)) {
+      repeat(unheard);
+    }
     return false;
+  }
+
+  /** One lost packet must not let the device in. A probe is cheap where there is a session. */
+  private void repeat(List<Address> unheard) {
+    repeatUs = NEVER;
+    for (Address peer : unheard) {
+      if (links.at(peer) instanceof Link link && link.hasSession() && !link.isLively()) {
+        link.probeAtLeisure();
+      }
+    }
   }
 
   /** The peers that are worth asking. */
@@ -328,6 +344,7 @@ public final class Vetter implements Service, Vetting {
         new Round(
             nowUs,
             nowUs + unheard.stream().mapToLong(this::patienceUs).reduce(knockUs, Math::max)));
+    repeatUs = (nowUs + rounds.getLast().dueUs) / 2;
     if (station.isBriefed()) {
       // A joiner cannot look for its group meanwhile, so it must not give up on that.
       station.briefedUs = nowUs;
