@@ -16,6 +16,6 @@ The peer put one long frame together at a time, so another group's roster waited
 
 **Still open.** A group can take half of a shared link, and near links have no siding.
 
-**Test.** `CopiedKeyTest`. A case of `ManyLeavesTest` expected a restarted node's word to confirm a leave, and now loses the leaver's word in a reset instead. `ThinLinkTest.aLongFrameOfAnotherGroupHoldsNoMessageUp` and `LongFrameTest`, and `NestedFramesTest`.
+**Test.** `CopiedKeyTest`. A case of `ManyLeavesTest` expected a restarted node's word to confirm a leave, and now loses the leaver's word in a reset instead. `ThinLinkTest.aLongFrameOfAnotherGroupHoldsNoMessageUp` and `LongFrameTest`, and `NestedFramesTest`. `ThinLinkTest.norDoesItSlowALongMessage` is expected to fail.
 
 **Found by** review.

@@ -290,6 +290,21 @@ class ReissueTest extends KeptCamp {
     assertThat(stampOf(again, "gate")).as("so an erased copy beats it").isEqualTo(gate);
   }
 
+  @Test
+  void aPutCanStillBeRepeatedByItsStamp() {
+    Node di = camp.node(camp.ca.issue("di", GRANTS, Entropy.seeded(7)), 0);
+    var _ = camp.ca.appoint(List.of("di"), GRANTS, camp.entropy);
+    var put = di.put("ford", "closed").record();
+    di.kill();
+    Node again = camp.node(camp.ca.issue("di", GRANTS, Entropy.seeded(7)), 0);
+    camp.link(again, ana);
+    camp.settle();
+
+    var repeated = again.with(replica -> replica.repeat(put.draft(), 0, put.stamp()));
+
+    assertThat(repeated.record().stamp()).isEqualTo(stampOf(ana, "ford"));
+  }
+
   private static Stamp stampOf(Node node, String key) {
     return node.page().values().stream()
         .filter(value -> value.record().draft().key().equals(key))

@@ -67,6 +67,12 @@ final class Renewals {
         : new Content(was.kind(), timeUs, was.draft(), was.claimant(), was.claimedUs());
   }
 
+  /** Whether this device has signed that record in place of one of that time. */
+  boolean isRenewalOf(Held held, Stamp earlier) {
+    return records.hasOwnKey(held.author())
+        && held.record().stamp().timeUs() == earlier.timeUs() + STEP_US;
+  }
+
   void onRollback() {
     hasLooked = false;
   }

@@ -104,7 +104,7 @@ public final class Replica {
   /** Gives an earlier put's record once more, or throws a {@link Refusal}. It stores nothing. */
   public LiveRecord repeat(Draft draft, long claim, Stamp stamp) {
     if (records.get(RecordKind.VALUE, draft.key()) instanceof Held held
-        && held.record().stamp().equals(stamp)
+        && (held.record().stamp().equals(stamp) || records.renewals.isRenewalOf(held, stamp))
         && held.record().isOf(draft)
         && (claim == 0
             || claims

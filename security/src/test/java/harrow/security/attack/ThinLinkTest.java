@@ -26,6 +26,7 @@ import harrow.security.mesh.Bottleneck;
 import harrow.security.mesh.Host;
 import harrow.security.mesh.Implant;
 import harrow.security.mesh.Mesh;
+import harrow.testing.OpenBug;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -156,6 +157,28 @@ class ThinLinkTest {
     link.runFor(10 * SECOND);
 
     assertThat(ana.results()).as("outcomes behind another group's frame").isNotEmpty();
+  }
+
+  @Test
+  @OpenBug(id = "B52", failsWith = "beside another group's frame")
+  void norDoesItSlowALongMessage() {
+    long aloneUs = timeOfALongMessageUs();
+    Entry entry = new Entry(0, 1, new byte[16_000]);
+    new Implant(ana).say(bo, new Tail(OTHER, 0, 0, 1, Collections.nCopies(10, entry)));
+
+    assertThat(timeOfALongMessageUs())
+        .as("beside another group's frame")
+        .isLessThan(aloneUs + SECOND);
+  }
+
+  private long timeOfALongMessageUs() {
+    long startUs = mesh.nowUs();
+    int outcomes = ana.results().size();
+    ana.send(GROUP, "x".repeat(32_000));
+    while (ana.results().size() == outcomes && mesh.nowUs() - startUs < 60 * SECOND) {
+      link.runFor(STEP_US);
+    }
+    return mesh.nowUs() - startUs;
   }
 
   private void assertGroupGoesOn(Runnable strike) {
