@@ -21,6 +21,7 @@ import harrow.security.mesh.Fields;
 import harrow.security.mesh.Host;
 import harrow.security.mesh.Implant;
 import harrow.security.mesh.Mesh;
+import harrow.testing.OpenBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -75,6 +76,15 @@ class ForgeryTest {
     assertThat(reader.all(Event.Message.class).getFirst().proved()).isFalse();
     assertThat(forgeriesBeforeTheOutcome())
         .containsExactly(new Event.Forgery(GROUP, view.label(), 1, victim.view(GROUP).me()));
+  }
+
+  @Test
+  @OpenBug(id = "B1024", failsWith = "retreat")
+  void norIsItDeliveredAtAll() {
+    hand.say(root, new Submit(view.id(), List.of(forged)));
+    mesh.runFor(SECOND);
+
+    assertThat(reader.heard()).isEmpty();
   }
 
   @Test
