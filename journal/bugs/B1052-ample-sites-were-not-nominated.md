@@ -8,6 +8,7 @@
 But the widest sites are just those that have met none, and what they say comes from packet trains (L18). So a nominee needed 6 Mbit/s, where T1 says 1.5.
 
 **Fix.** What a child's site has measured or declared counts in full.
+That alone spoilt another network. It nominated a dish at 572 ms although a site at 91 ms was as wide, and the heal took 12.6 s. So the nearest of the widest is chosen, and that heal takes 6.4 s.
 *Cost:* more groups hand their root on, once, which adds a round trip or two to that merge.
 
-**Test.** `RootHandoverTest.soItDoesIfThatHasFourMegabits`.
+**Test.** `RootHandoverTest.soItDoesIfThatHasFourMegabits`, `NearestNomineeTest`.

@@ -11,6 +11,8 @@ import harrow.protocol.roster.Rank;
 import harrow.protocol.roster.UplinkClass;
 import harrow.protocol.station.Promised;
 import harrow.protocol.station.Station;
+import java.util.Comparator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,19 +94,21 @@ public final class RootHandover {
         && !controller.uplinkRate().isAmple();
   }
 
+  /** Of those that are about the widest, the nearest: the tree turns over across that link. */
   private @Nullable Link betterChild() {
-    Link best = null;
-    double most = Math.max(LEAST_RATE, ADVANTAGE * links.budget().uplinkRate().bytesPerSecond());
-    int far = 0;
-    for (Tree.Child child : tree.children()) {
-      far += child.link.isFar() ? 1 : 0;
-      if (child.link.isFar() && !child.link.isSuspect() && child.link.peerExpectedRate() > most) {
-        best = child.link;
-        most = best.peerExpectedRate();
-      }
+    List<Link> far = tree.children().stream().map(child -> child.link).filter(Link::isFar).toList();
+    if (far.size() < 2) {
+      // With one far child this uplink carries one copy, wherever the root is.
+      return null;
     }
-    // With one far child this uplink carries one copy, wherever the root is.
-    return far > 1 ? best : null;
+    double least = Math.max(LEAST_RATE, ADVANTAGE * links.budget().uplinkRate().bytesPerSecond());
+    List<Link> wide =
+        far.stream().filter(link -> !link.isSuspect() && link.peerExpectedRate() > least).toList();
+    double most = wide.stream().mapToDouble(Link::peerExpectedRate).max().orElse(0);
+    return wide.stream()
+        .filter(link -> link.peerExpectedRate() >= most / 2)
+        .min(Comparator.comparingLong(Link::minRttUs))
+        .orElse(null);
   }
 
   /** The word goes to the whole site, whose members must rank side by side. */
