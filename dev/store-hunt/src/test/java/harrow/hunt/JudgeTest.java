@@ -193,13 +193,25 @@ class JudgeTest {
   }
 
   @Test
-  void unlessAHolderWasOffWhenItCame() {
+  void unlessEveryHolderWasOffWhenItCame() {
     deliver("m1");
     machine("bo", Change.REBOOTED);
-    start("cy", "cy");
+    machine("ana", Change.REBOOTED);
+    start("cy", "ana", "bo", "cy");
     machine("bo", Change.STARTED);
+    machine("ana", Change.STARTED);
     at("cy", new Fact.Gap(FOLLOWER, List.of("ana")));
     expect();
+  }
+
+  @Test
+  void andOneIsNotEnough() {
+    deliver("m1");
+    machine("bo", Change.REBOOTED);
+    start("cy", "ana", "bo", "cy");
+    machine("bo", Change.STARTED);
+    at("cy", new Fact.Gap(FOLLOWER, List.of("ana")));
+    expect(Rule.FALSE_GAP);
   }
 
   @Test

@@ -46,7 +46,18 @@ final class Omissions {
             .orElseThrow();
     return arrival.isBefore(sent)
         || history.happened(Change.REBOOTED, device, gap)
-        || history.devices().stream().anyMatch(it -> mayDateItLater(it, sent, arrival, gap));
+        || (history.devices().stream().anyMatch(it -> mayDateItLater(it, sent, arrival, gap))
+            && !isDatedInView(message, gap));
+  }
+
+  /** Whether a member with a sound disk has had it live, and has stayed on since. */
+  private boolean isDatedInView(Message message, Entry<?> gap) {
+    return history.viewAt(gap.device(), gap) instanceof Entry<Fact.View> view
+        && message.sightings.stream()
+            .filter(it -> !(it.fact() instanceof Fact.Told told) || told.live())
+            .filter(it ->
+                view.fact().devices().contains(it.device()) && history.isUnharmed(it.device(), gap))
+            .anyMatch(it -> !history.happened(Change.REBOOTED, it.device(), it, gap));
   }
 
   private boolean areAllAtHand(Entry<?> gap) {

@@ -193,4 +193,19 @@ class AuthorOrderTest extends KeptCamp {
     camp.runFor(20 * SECOND);
     assertThat(told(bo)).containsExactly("go", "cancel");
   }
+
+  @Test
+  void aReplacedMessageThatStillComesLiveKeepsItsPlace() {
+    camp.link(ana, bo, cy);
+    camp.settle();
+    var body = new Body(new Payload(new byte[] {'1'}, true), HOUR_S, "position", null);
+    var slow = ana.with(replica -> replica.kept().writer().send(body, Priority.BULK, null));
+    var urgent = send(ana, "2");
+    ana.tell(replica -> replica.kept().writer().send(body, Priority.BULK, null));
+    deliver(ana, urgent, bo);
+    camp.settle();
+    deliver(ana, slow, bo);
+    camp.settle();
+    assertThat(told(bo)).contains("2").as("the author's order").isSorted();
+  }
 }

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import harrow.node.store.Camp.Node;
 import harrow.protocol.store.Limits;
+import harrow.protocol.store.PostReader;
 import harrow.testing.OpenBug;
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Promises that the store still breaks. */
@@ -60,6 +62,23 @@ class OpenStoreBugsTest extends KeptCamp {
     assertThat(bo.page().values().getLast().record().draft().payload().bytes())
         .as("what the thief overwrote")
         .isNotEmpty();
+  }
+
+  @Test
+  @OpenBug(id = "B435", failsWith = "the time left")
+  void whatHasExpiredWhileItsHolderWasOffPassesAsFreshNowhere() {
+    deliver(ana, send(ana, "order"), bo);
+    ana.kill();
+    bo.kill();
+    skip(24 * HOUR_S);
+    bo.reboot();
+    meet(List.of(ana, bo, cy), List.of());
+    camp.link(bo, cy);
+    camp.settle();
+    assertThat(List.of(bo, cy))
+        .map(node -> ((PostReader.Message) after(node, null).entries().getLast()).leftUs())
+        .as("the time left")
+        .containsOnly(0L);
   }
 
   @Test

@@ -9,7 +9,9 @@ import harrow.protocol.kept.MessageId;
 import harrow.protocol.kept.Spans;
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 
 /** What this node knows of one feed. {@link Feeds} saves it whenever it is told of a change. */
@@ -41,6 +43,9 @@ final class Feed {
    * saved.
    */
   final Set<Long> inFlight = new HashSet<>();
+
+  /** The times of those of them that have been replaced, and so have no rows. */
+  final Map<Long, Long> replacedInFlight = new HashMap<>();
 
   /** The highest time of any message that it has had, and of any that has been given an arrival. */
   long latestUs;
@@ -138,6 +143,12 @@ final class Feed {
   /** Only a message of this very run is sure to be later than whatever its author's disk lacks. */
   boolean mayBeReissued() {
     return isOfThisRun && !isReissue && header.kind() == FeedHeader.Kind.KEYED;
+  }
+
+  /** Returns whether it was in flight. */
+  boolean land(long seq) {
+    replacedInFlight.remove(seq);
+    return inFlight.remove(seq);
   }
 
   boolean isFile() {

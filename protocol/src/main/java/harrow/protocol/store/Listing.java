@@ -67,8 +67,13 @@ record Listing(
               return times.size() <= most;
             });
       }
+      feed.replacedInFlight.forEach((seq, timeUs) -> {
+        if (seq >= firstSeq && timeUs > asked.afterUs && timeUs <= asked.upToUs) {
+          times.add(timeUs);
+        }
+      });
       while (times.size() > MAX_TIMES) {
-        upToUs = times.removeLast() - 1;
+        upToUs = Math.min(upToUs, times.removeLast() - 1);
       }
     }
     return new Listing(asked.afterUs, upToUs, whole, times, omittedAgeMs);

@@ -68,7 +68,7 @@ public final class LiveIntake {
       recent.add(place, feed.id, post.seq());
     }
     if (feed != null && feed.had.contains(post.seq())) {
-      ownCameBack |= feed.inFlight.remove(post.seq());
+      ownCameBack |= feed.land(post.seq());
       if (feed.isProvisional && kept.belonging().present().size() > 1) {
         kept.recovery.onHeard();
       }
@@ -117,7 +117,7 @@ public final class LiveIntake {
   public void onOutcome(MessageId id) {
     inFlight.remove(id);
     if (kept.posts().feeds.find(id) instanceof Feed feed) {
-      if (feed.inFlight.remove(id.seq())) {
+      if (feed.land(id.seq())) {
         // Neighbours may have asked for it already, and been refused.
         exchange.partners().forEach(Partner::offerAgain);
         kept.outsiders.onChanged();

@@ -253,6 +253,9 @@ final class Posts {
         return false;
       }
     }
+    if (feeds.find(row.feed()) instanceof Feed its && its.inFlight.contains(row.seq())) {
+      its.replacedInFlight.put(row.seq(), row.timeUs());
+    }
     remove(row);
     return true;
   }
