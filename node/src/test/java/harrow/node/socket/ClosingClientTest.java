@@ -11,7 +11,9 @@ import harrow.node.clients.Switchboard;
 import harrow.node.store.InlineStore;
 import harrow.protocol.Engine;
 import harrow.protocol.api.Memory;
+import harrow.protocol.kept.Cursor;
 import harrow.protocol.store.Replicas;
+import harrow.testing.OpenBug;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
@@ -143,6 +145,21 @@ class ClosingClientTest {
       Served.say(consumer, "{'op':'ack','group':'ops','id':'" + id + "'}");
       run(30);
       assertThat(served.clients.hasStopped()).isTrue();
+    }
+  }
+
+  @Test
+  @OpenBug(id = "B666", failsWith = "after a reconnection")
+  void aClientThatResumesIsNotToldWhatAnEarlierRunHad() throws IOException {
+    try (SocketChannel first = served.connect()) {
+      Served.say(first, "{'op':'ack','group':'ops','consumer':'job','id':'" + id + "'}");
+      run();
+    }
+    try (SocketChannel second = served.connect()) {
+      Served.say(
+          second,
+          "{'op':'join','group':'ops','consumer':'job','after':'" + Cursor.START.text() + "'}");
+      assertThat(heard(second)).contains("view").as("after a reconnection").doesNotContain("halt");
     }
   }
 
