@@ -56,8 +56,8 @@ public final class StateDirectory implements Closeable {
   /** A save takes four syncs or so. After this long, whoever waits is told that it has failed. */
   private static final Duration PATIENCE = Duration.ofSeconds(30);
 
-  /** A stop takes at most 5 s, and has other work after these waits. */
-  private static final Duration STOP = Duration.ofSeconds(4);
+  /** A stop takes at most 5 s, and no process can end before a sync that it has begun. */
+  private static final Duration STOP = Duration.ofSeconds(2);
 
   private static final Duration LEAST = Duration.ofMillis(100);
 
