@@ -358,7 +358,13 @@ class StateDirectoryTest {
     CompletableFuture<Void> allWait = new CompletableFuture<>();
     CompletableFuture<Boolean> waitedForTheNext = new CompletableFuture<>();
     try (StateDirectory state = StateDirectory.open(home, _ -> {})) {
-      state.whenSaved(_ -> allWait.join());
+      CompletableFuture<Void> busy = new CompletableFuture<>();
+      state.whenSaved(_ -> {
+        busy.complete(null);
+        allWait.join();
+      });
+      // Or the writer could begin between the next two, which would then not wait together.
+      busy.join();
       state.whenSaved(_ -> state.save(next));
       state.whenSaved(_ -> waitedForTheNext.complete(Files.exists(home.resolve("memory"))));
       allWait.complete(null);
