@@ -14,6 +14,6 @@ Every class, test and link that these pages name was looked up.
 
 Still open: most figures were not measured again.
 
-**Test.** None.
+**Test.** `PublishedFiguresTest`, which is expected to fail until they have been.
 
 **Found by** review.
