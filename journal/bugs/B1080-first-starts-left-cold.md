@@ -18,7 +18,9 @@ Three fixes were suspected. These are one run each, in ms. The real runs are the
 
 So the drill explains most of it. The rest is probably B302's later verdict. Heals are later, as B522 would make them, but sends go on while they wait.
 
-**Fix.** The 4 s hold only for a node whose state directory has been used. No group misses a node that has never run, so it plays the whole drill, for 40 s at most.
-*Cost:* on a slow or crowded core, a node whose disk was emptied starts as slowly as it did at 7f75c2a6 (B72).
+**Fix.** The 4 s hold only for a node that has run before. No group misses a node that has never run, so it plays the whole drill, for 40 s at most.
+*Cost:* on a slow or crowded core, a device's first start is as slow as it was at 7f75c2a6. So is one after its credentials' directory was replaced along with its state.
 
-**Test.** `WarmUpTest.aFirstStartPlaysTheWholeDrill`.
+**What went wrong.** At first only the state directory told. A tester, a model, emptied that on an eighth of a core, and the heal took 12 to 14 s. A node now also leaves an empty file, `has-run`, beside its credentials.
+
+**Test.** `WarmUpTest.aFirstStartPlaysTheWholeDrill` and `soDoesOneWithAnEmptiedDisk`.

@@ -13,6 +13,7 @@ import harrow.node.metrics.MetricsServer;
 import harrow.node.settings.Settings;
 import harrow.node.socket.ClientSocket;
 import harrow.node.socket.Self;
+import harrow.node.state.EarlierRuns;
 import harrow.node.state.StateDirectory;
 import harrow.node.store.MachineTime;
 import harrow.node.store.StoreThread;
@@ -47,7 +48,7 @@ public final class Node {
    */
   public static void run(Settings settings, Log log) throws IOException {
     try (Termination termination = Termination.install()) {
-      warmUp(settings.state());
+      warmUp(new EarlierRuns(settings.state(), settings.spares()));
       run(settings, log, termination);
     }
   }
@@ -242,10 +243,11 @@ public final class Node {
   /**
    * It comes before any join, since a cold member slows all its groups. The launcher asks for it.
    */
-  private static void warmUp(Path state) {
+  private static void warmUp(EarlierRuns earlier) {
     if (Boolean.getBoolean("harrow.drill")) {
       Log lost = new Log(new PrintStream(OutputStream.nullOutputStream(), true, UTF_8));
-      WarmUp.run(StateDirectory.wasUsed(state), lost::record, System::nanoTime);
+      WarmUp.run(earlier.exist(), lost::record, System::nanoTime);
+      earlier.addThisOne();
     }
   }
 

@@ -2,6 +2,7 @@ package harrow.node.drill;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harrow.node.state.EarlierRuns;
 import harrow.node.state.StateDirectory;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Memory;
@@ -15,10 +16,15 @@ import org.junit.jupiter.api.io.TempDir;
 /** On a core so crowded that each step of the drill takes 10 ms. */
 class WarmUpTest {
   @TempDir Path state;
+  @TempDir Path credentials;
   private long nowNs;
 
+  private EarlierRuns earlierRuns() {
+    return new EarlierRuns(state, List.of(credentials));
+  }
+
   private boolean warmUp() {
-    return WarmUp.run(StateDirectory.wasUsed(state), _ -> {}, () -> nowNs += 10_000_000);
+    return WarmUp.run(earlierRuns().exist(), _ -> {}, () -> nowNs += 10_000_000);
   }
 
   /** B873. */
@@ -27,6 +33,14 @@ class WarmUpTest {
     try (StateDirectory earlier = StateDirectory.open(state, _ -> {})) {
       earlier.save(new Memory(List.of(Address.v4(1, 1)), List.of()));
     }
+
+    assertThat(warmUp()).isFalse();
+    assertThat(Duration.ofNanos(nowNs)).isLessThan(Duration.ofSeconds(5));
+  }
+
+  @Test
+  void soDoesOneWithAnEmptiedDisk() throws InterruptedException {
+    earlierRuns().addThisOne().join();
 
     assertThat(warmUp()).isFalse();
     assertThat(Duration.ofNanos(nowNs)).isLessThan(Duration.ofSeconds(5));
