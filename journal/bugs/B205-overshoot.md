@@ -12,6 +12,15 @@ A longer backlog also left none unconfirmed, but made views late more often. Pac
 
 **Still open.** Those waits: the p99 is 30 to 43 s under ten draws of `scenarios/known-failures/churn-on-dishes.toml`, which is expected to fail.
 
+On 13 lossy dishes that are 45% full, with an urgent send each second, the backlog outlasts the run. In the survey's network 731500031 the busiest sender misses from 276 to 878 messages, as the draws fall. The sequencer numbers 4 to 14 kB/s of the 12 that are offered, and that sender gets one message in a round of 8 s.
+Three mends were tried, once each, and none is kept:
+
+| | missed | what else |
+| --- | --- | --- |
+| a patient sender may always have 2 KiB unnumbered | 44 | the wait p99 of two other networks rose from 6.6 to 18 s, and from 15 to 23 |
+| a root is handed to a site of 750 kbit/s | 310 | |
+| urgent messages do not shorten the horizon | 27 | a heal took 29 s |
+
 **Test.** `UplinkControllerTest.aPauseDoesNotRaiseTheRateAboveALimit` and `norDoesABurstThatAQueueSwallows`. The errands' share has no test of its own.
 
 **Found by** a tester.

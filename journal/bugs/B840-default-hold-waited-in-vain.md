@@ -13,8 +13,13 @@
 
 Clients that send again were also refused 60% more often in a simulated storm. A late refusal is the smaller harm.
 
-**Fix.** `Growth` foretells a long wait only for a queue that has been served, and yet has *grown*, in three periods of 5 s in a row (O8). That of a client with a window does not, and one that yields to a higher priority starts afresh.
-No more are refused in a period than the queue was gaining, so a wrong guess cannot run through a file.
-*Cost:* an overload that ends just after 15 s loses a few sends that could have gone out. One of under an eighth is still refused late, and so is part of what came in the first 15 s of a heavy one.
+**Tried again, and undone.** A wait was foretold only for a queue that had been served, and yet had *grown*, in three periods of 5 s. No more were refused than it was gaining. That passed the test, and both uses above. A tester then found two more losses:
 
-**Test.** `LastingOverloadTest.theExcessIsRefusedBeforeItsHoldRunsOut`. The others there guard the plain uses.
+- A steady producer with a window of 512 had 807 of 2,025 sends refused, where none had been. The refusals kept its window from filling, so it never slowed down.
+- Sends that waited for `min_members` passed for growth, and another client lost 5 of a burst.
+
+The second could be mended, but the first is in the idea. Until its window is full, such a client sends just what a flood does. Refusing only what is sure to expire would spare it, but the rate over the next 30 s is not known so well.
+
+**Still open.** A `hold_ms` of under 10 s tells the node that a client prefers prompt refusals.
+
+**Test.** `LastingOverloadTest.theExcessIsRefusedBeforeItsHoldRunsOut`, expected to fail. The others there guard the plain uses.

@@ -8,4 +8,4 @@
 
 **Still open.** Relays and roots now move off starved nodes, which shortens the median wait. The root of a busy group starves whoever takes it, so that one moved eight times in 20 s.
 
-**Test.** `SlowCoresTest`, expected to fail.
+**Test.** `SlowCoresTest` is expected to fail on its waits. It also requires that `storm-96` misses no message: `7f75c2a6` missed 2,134, and four seeds now miss none.

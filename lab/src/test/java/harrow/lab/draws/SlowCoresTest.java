@@ -12,18 +12,19 @@ class SlowCoresTest {
   @Test
   @OpenBug(id = "B849", failsWith = "wait p99")
   void aStormKeepsNoSendWaitingForLongerThanAHealAndASplit() {
-    assertWaitsAreUnder(15_000, "storm-96");
+    Report report = Trials.run("storm-96", 1, 0);
+
+    assertThat(report.messages().missed()).as("missed messages").isZero();
+    assertWaitsAreUnder(15_000, report);
   }
 
   @Test
   @OpenBug(id = "B849", failsWith = "wait p99")
   void aBusyGroupOf300KeepsUpThroughASplit() {
-    assertWaitsAreUnder(5_000, "hot-300");
+    assertWaitsAreUnder(5_000, Trials.run("hot-300", 1, 0));
   }
 
-  private static void assertWaitsAreUnder(double mostMs, String scenario) {
-    Report report = Trials.run(scenario, 1, 0);
-
+  private static void assertWaitsAreUnder(double mostMs, Report report) {
     assertThat(Draw.of(report)).matches(Draw::lostOnlyTime);
     assertThat(requireNonNullElse(report.waitMs().p99(), Double.POSITIVE_INFINITY))
         .as("wait p99")

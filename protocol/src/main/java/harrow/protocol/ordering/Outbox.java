@@ -72,7 +72,6 @@ public final class Outbox {
 
     final Set<Obstacle> obstacles = EnumSet.noneOf(Obstacle.class);
 
-    final Growth growth = new Growth();
     long firstExpiryUs = NEVER;
     long view;
     int weight;
@@ -119,10 +118,6 @@ public final class Outbox {
       }
       long untilUs = station.nowUs() + holdUs(send);
       line.sinceUs = line.held.isEmpty() ? station.nowUs() : line.sinceUs;
-      if (line.held.isEmpty() || isOutranked(send)) {
-        line.growth.restart(station.nowUs(), line.held.size());
-      }
-      line.growth.poll(station.nowUs(), line.held.size());
       place(line, new Held(send, untilUs), open, true);
     }
   }
@@ -199,7 +194,6 @@ public final class Outbox {
     if (obstacle == null && !fresh && station.nowUs() > entry.untilUs) {
       refuse(send, "hold_ms ran out before it could go out");
     } else if (open != null && obstacle == null) {
-      line.growth.onSent(entry.weight());
       open.send(entry);
 
     } else if (obstacle != null && station.agenda.due(entry.untilUs)) {
@@ -207,8 +201,7 @@ public final class Outbox {
     } else if (fresh
         && obstacle == Obstacle.OVERLOAD
         && open != null
-        && (open.pending().wouldExpire(send, line.weight, line.sinceUs)
-            || line.growth.sheds(line.weight, holdUs(send)))
+        && open.pending().wouldExpire(send, line.weight, line.sinceUs)
         && !displaceOldest(line, send)) {
       refuse(send, obstacle.words + ", and this could not have gone out within hold_ms");
     } else {

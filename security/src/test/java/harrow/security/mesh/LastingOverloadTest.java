@@ -9,6 +9,7 @@ import harrow.protocol.api.Payload;
 import harrow.protocol.api.Priority;
 import harrow.protocol.api.Result;
 import harrow.protocol.api.Send;
+import harrow.testing.OpenBug;
 import org.junit.jupiter.api.Test;
 
 /** B840: sends with the default hold are offered faster than their uplink carries them (O8). */
@@ -25,6 +26,7 @@ class LastingOverloadTest {
   }
 
   @Test
+  @OpenBug(id = "B840", failsWith = "waited all their hold in vain")
   void theExcessIsRefusedBeforeItsHoldRunsOut() {
     offerFor(60);
 
