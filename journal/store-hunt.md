@@ -60,3 +60,16 @@ At d57290ce 9 of seeds 1 to 500 failed. At 24c29aff 3 of 1 to 450 did: 31 and 20
 
 Of seeds 1 to 3,000 at 61343a42, 17 failed. Twelve had a needless gap. In the seven of them that were traced, a newcomer could not tell whether a message had left it out (H11). One was B750, and one B734.
 In two the hunt had handed requests to a frozen node. In one, a gap came before the expiry of a message whose only holder hung.
+
+## Later runs
+
+Each run was of fresh seeds, after the mends of the one before.
+
+| seeds | failed | causes |
+| --- | --- | --- |
+| 3,001 to 7,000 | 14 | five holes of keyed feeds (B997), two of B966, B964, B967, and five errors of the judge |
+| 10,001 to 13,000 | 4 | two of B966, B968, and an early gap (B995) |
+| 20,001 to 24,000 | 4 | B969, an early gap, and two devices that were added to a message after its gap, and so had it out of order |
+
+The judge asked for more than is promised in four ways, and no longer does. It forbade a newcomer's gap although reboots had hidden the message's age (B994), and a gap before an addendum whose author or witness was away. It counted `caught_up` from a late client's join, and not from its node's. And it wanted a tombstone from an author whose disk was full.
+It is stricter in that a message which leaves a device out explains only one gap, and none at a visitor.

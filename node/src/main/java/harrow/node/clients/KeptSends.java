@@ -51,6 +51,7 @@ final class KeptSends {
   private final KeyOrder keyOrder = new KeyOrder();
   private final Map<Long, Saved> byToken = new HashMap<>();
   private final Map<MessageId, Saved> dispatched = new HashMap<>();
+  private final Set<KeyOrder.Copy> retracted = new HashSet<>();
   private final Set<Session> uploaders = new HashSet<>();
 
   private long lookUs;
@@ -163,6 +164,11 @@ final class KeptSends {
       }
 
       @Override
+      public boolean isRetracted() {
+        return retracted.contains(copy);
+      }
+
+      @Override
       public boolean mayGoOut() {
         return copy == null || keyOrder.mayGoOut(copy);
       }
@@ -267,10 +273,14 @@ final class KeptSends {
   private void retractReplacedBy(KeyOrder.Copy copy) {
     byToken.entrySet().stream()
         .filter(each -> copy.replacesLessUrgent(each.getValue().copy))
-        .map(Map.Entry::getKey)
-        .sorted()
+        .sorted(Map.Entry.comparingByKey())
+        .map(Map.Entry::copyOf)
         .toList()
-        .forEach(token -> desk.retract(group, token));
+        .forEach(each -> {
+          retracted.add(each.getValue().copy);
+          desk.retract(group, each.getKey());
+        });
+    desk.wake();
   }
 
   private void settle(Saved own) {
@@ -298,6 +308,7 @@ final class KeptSends {
       return outcome;
     }
     dispatched.remove(own.id);
+    retracted.remove(own.copy);
     settle(own);
     leaveToExchange(own.id, own.copy, outcome.result() instanceof Result.Stable);
     return GroupStore.ofStored(outcome);

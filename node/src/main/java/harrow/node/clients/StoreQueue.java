@@ -54,6 +54,11 @@ final class StoreQueue {
       return true;
     }
 
+    /** Whether that is no longer to go out at all. */
+    default boolean isRetracted() {
+      return false;
+    }
+
     /** Its client waits no longer. Returns whether it is sure to take no effect. */
     boolean abandon(boolean started);
   }
@@ -85,7 +90,7 @@ final class StoreQueue {
     }
 
     boolean mayGoOut() {
-      return write == null || write.mayGoOut();
+      return write == null || (write.mayGoOut() && !write.isRetracted());
     }
 
     Send rest() {
@@ -199,6 +204,8 @@ final class StoreQueue {
   /** Lets out what has waited for {@link Write#mayGoOut}. */
   void drainAll() {
     if (!outgoing.isEmpty()) {
+      giveUp(
+          outgoing, entry -> entry.write != null && entry.write.isRetracted(), "it was retracted");
       List.copyOf(lanes.keySet()).forEach(this::drain);
     }
   }

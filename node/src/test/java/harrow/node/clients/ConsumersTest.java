@@ -373,8 +373,10 @@ class ConsumersTest {
     assertThat(((PostReader.Message) held.getLast()).leftUs()).isLessThan(12 * SECOND);
   }
 
-  @Test
-  void anUrgentReplacementWaitsForNoBacklogOfBulk() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anUrgentReplacementWaitsForNoBacklogOfBulk(boolean hasSecondCopy) {
+    Client other = pair.join(pair.bo);
     Client hearer = consumer("sub");
     var bulk =
         new Request.Send(
@@ -391,6 +393,9 @@ class ConsumersTest {
             0,
             Priority.URGENT,
             "");
+    if (hasSecondCopy) {
+      ask(other, new KeptRequest.Keep(bulk, 60, "convoy 23", null));
+    }
     ask(sender, new KeptRequest.Keep(cancel, 60, "convoy 23", null));
     pair.runFor(9 * SECOND);
 
