@@ -51,3 +51,27 @@ On the fresh seeds 201 to 205, `behind-nats` and `narrow-radio-hub` hold on all 
 
 **It still fails on most seeds** (B71). When a root crashes, its seven children's probes, their messages in flight and their attachments bring 13 kB a second to a site that takes 8.
 Nothing limits what many senders together put on one way in. A share that the receiver advertises would, and was not built.
+
+## A second sorting
+
+At 6fe832c5 two of the 300 networks failed, and seven evicted. Seven of those nine were traced.
+
+| class | networks | cause |
+| --- | --- | --- |
+| finding each other | 1049, 1280 | [One lost packet ended a search.](bugs/B1081-one-lost-probe-ends-a-search.md) |
+| finding each other | 1244 | [Members were still sure of a dead root.](bugs/B1082-sure-of-a-dead-root.md) |
+| finding each other | 1108 | [One search starved the others.](bugs/B1083-a-wide-search-starves-the-others.md) |
+| finding each other | 1284 | [Orphans went back to leavers.](bugs/B1084-orphans-go-back-to-leavers.md) |
+| roll call, then queue | 1013 | A head declined a call that it had had from a leaver (B225). **Not mended.** |
+| roll call | 1107 | Short cuts recur inside a roll call (B62). **Not mended.** |
+
+| on the same networks | failed | evicting | stretch p50, p95 |
+| --- | --- | --- | --- |
+| 221 with radio or satellite links, at 6fe832c5 | 2 | 5 | 1.51, 5.06 |
+| with those fixes, and early forms of B879's and B1082's | 3 | 3 | 1.49, 4.77 |
+| 133 with satellite links, at 6fe832c5 | 2 | 2 | 1.55, 5.08 |
+| at 767d2fdb | 3 | 1 | 1.53, 4.49 |
+
+**Each cause is real, but the counts have not moved beyond chance.** Other networks now fail: 1049, 1190 and 1254, by up to a second. They were not traced. In 1086 a root stays on 129 kbit/s, probably since the wide sites take its queue for their own limit, and sends wait 100 s (B28).
+
+`narrow-radio` failed 18 of 20 seeds, against 16, though with 64 broken promises against 97. In one late heal a lost answer waited 2.8 s for its repair, since the link's round trip still remembered a queue. Repeating such a frame after a second has not been measured.
