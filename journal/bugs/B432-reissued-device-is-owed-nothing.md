@@ -12,7 +12,7 @@ A deputy can replace a name nine times, where it could ten. One that an earlier 
 An earlier version keeps one, so each stream with it then begins with a comparison. And an ended deputy's key, with the help of a device that is not revoked, can still have one of its own credentials count as lost.
 
 **Members cleared its values.** One of an earlier version, or one that never met the new credential, took the end for a loss, and its clearings won half of the time. The device now signs its values again under the new credential (`Renewals`), a microsecond later, so they beat such a clearing and lose to any later put. Watchers are told each value once more.
-The `store` tester broke the first form three ways. It tied with a will over the same value, so it now waits until it has caught up, and a will takes two microseconds. It revived a value that had expired elsewhere, so those that expire are left alone. And it had skipped values with a claim. An earlier version's will beyond a split can still tie.
+The `store` tester broke the first form three ways. It tied with a will over the same value, so it now waits until it has caught up, and a will takes two microseconds. It revived a value that had expired elsewhere, so those that expire are left alone. And it had skipped values with a claim. An earlier version's will beyond a split can still tie, and so can any after two renewals. The renewal brought that bug.
 It is still open for a device that has not done so before the end, and for values that expire. Holders could refuse the clearing, but the sides would then differ for good, since the exchange asks only for records that win.
 
 A flag in the revocation would have made older nodes refuse it. Skipping a generation at the reissue, and voiding that one, would have locked a device out if an older ledger had used it.

@@ -261,6 +261,16 @@ class ReissueTest extends KeptCamp {
 
   @Test
   void signingThemAgainUndoesNoWillAndNoExpiryOnAnotherSide() {
+    assertNothingIsUndoneAfterIssues(1);
+  }
+
+  @Test
+  @OpenBug(id = "B432", failsWith = "drive")
+  void norDoesSigningThemTwice() {
+    assertNothingIsUndoneAfterIssues(2);
+  }
+
+  private void assertNothingIsUndoneAfterIssues(int issues) {
     Node di = camp.node(camp.ca.issue("di", GRANTS, Entropy.seeded(7)), 0);
     var _ = camp.ca.appoint(List.of("di"), GRANTS, camp.entropy);
     di.put(Camp.expiring("gate", "drive", 25));
@@ -277,6 +287,13 @@ class ReissueTest extends KeptCamp {
     for (int i = 1; i <= 16; i++) {
       int id = i;
       ana.tell(replica -> replica.claims().fire(id, 0));
+    }
+    for (int i = 1; i < issues; i++) {
+      Node between = camp.node(camp.ca.issue("di", GRANTS, Entropy.seeded(7)), 0);
+      camp.link(between, cy);
+      camp.settle();
+      between.kill();
+      var _ = camp.ca.appoint(List.of("di"), GRANTS, camp.entropy);
     }
     Node again = camp.node(camp.ca.issue("di", GRANTS, Entropy.seeded(7)), 0);
     var gate = stampOf(again, "gate");
