@@ -70,6 +70,7 @@ Each run was of fresh seeds, after the mends of the one before.
 | 3,001 to 7,000 | 14 | five holes of keyed feeds (B997), two of B966, B964, B967, and five errors of the judge |
 | 10,001 to 13,000 | 4 | two of B966, B968, and an early gap (B995) |
 | 20,001 to 24,000 | 4 | B969, an early gap, and two devices that were added to a message after its gap, and so had it out of order |
+| 30,001 to 33,000 | 1 | B970 |
 
 The judge asked for more than is promised in four ways, and no longer does. It forbade a newcomer's gap although reboots had hidden the message's age (B994), and a gap before an addendum whose author or witness was away. It counted `caught_up` from a late client's join, and not from its node's. And it wanted a tombstone from an author whose disk was full.
 It is stricter in that a message which leaves a device out explains only one gap, and none at a visitor.

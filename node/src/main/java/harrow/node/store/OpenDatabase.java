@@ -48,6 +48,7 @@ final class OpenDatabase implements AutoCloseable {
   private final File disk;
   private final Connection connection;
   private final LongSupplier random;
+  private final Consumer<String> warn;
   private final Map<String, PreparedStatement> statements = new HashMap<>();
   private int foundMark;
   private int mark;
@@ -55,12 +56,19 @@ final class OpenDatabase implements AutoCloseable {
   private boolean hasOwnLog;
   private boolean writing;
   private boolean isForced;
+  private boolean hasCheckedLog;
   private long usedPages;
 
   /** Why the open transaction cannot be committed. Its work still gives its results. */
   private @Nullable SQLException unwritable;
 
-  private OpenDatabase(Path file, DatabaseFiles files, Connection connection, LongSupplier random) {
+  private OpenDatabase(
+      Path file,
+      DatabaseFiles files,
+      Connection connection,
+      LongSupplier random,
+      Consumer<String> warn) {
+    this.warn = warn;
     disk = file.toFile();
     this.files = files;
     this.connection = connection;
@@ -78,8 +86,8 @@ final class OpenDatabase implements AutoCloseable {
       Properties options = new Properties();
       options.setProperty("jdbc.get_generated_keys", "false");
       connection = JDBC.createConnection(JDBC.PREFIX + files.uri(), options);
-      OpenDatabase opened = new OpenDatabase(file, files, connection, random);
-      opened.setUp(warn);
+      OpenDatabase opened = new OpenDatabase(file, files, connection, random, warn);
+      opened.setUp();
       return opened;
     } catch (IOException | SQLException | StorageFailure e) {
       files.close(connection);
@@ -87,7 +95,7 @@ final class OpenDatabase implements AutoCloseable {
     }
   }
 
-  private void setUp(Consumer<String> warn) throws IOException, SQLException {
+  private void setUp() throws IOException, SQLException {
     for (String setting : SETTINGS) {
       execute("PRAGMA " + setting);
     }
@@ -96,15 +104,7 @@ final class OpenDatabase implements AutoCloseable {
       throw new StorageFailure(
           "the store " + disk + " was written by a newer Harrow; upgrade this node", null);
     }
-    int lost = lostCommits();
-    if (lost > 1) {
-      warn.accept(
-          "the log of the store "
-              + disk
-              + " is damaged, and its last "
-              + lost
-              + " saves are lost, except what other members hold");
-    }
+
     foundMark = (int) pragma("application_id");
     mark = foundMark;
     if (tryNewLog() instanceof SQLException failure && version < Schema.OLDEST_READ_AS_IT_IS) {
@@ -114,14 +114,19 @@ final class OpenDatabase implements AutoCloseable {
   }
 
   /** SQLite takes the first damaged frame for the end of the log. */
-  private int lostCommits() throws IOException {
-    try (ResultSet row = prepare("PRAGMA wal_checkpoint").executeQuery()) {
-      return row.next() && row.getLong(2) >= 0
-          ? files.commitsBeyond(row.getLong(2), PAGE_BYTES)
-          : 0;
-    } catch (SQLException _) {
-      // The log stays as it is while the disk takes nothing.
-      return 0;
+  private void reportLostCommits() throws IOException, SQLException {
+    try (Statement statement = connection.createStatement();
+        ResultSet row = statement.executeQuery("PRAGMA wal_checkpoint")) {
+      int lost =
+          row.next() && row.getLong(2) >= 0 ? files.commitsBeyond(row.getLong(2), PAGE_BYTES) : 0;
+      if (lost > 1) {
+        warn.accept(
+            "the log of the store "
+                + disk
+                + " is damaged, and its last "
+                + lost
+                + " saves are lost, except what other members hold");
+      }
     }
   }
 
@@ -137,6 +142,10 @@ final class OpenDatabase implements AutoCloseable {
   private @Nullable SQLException tryNewLog() throws IOException {
     hasOwnLog = false;
     try {
+      if (!hasCheckedLog) {
+        reportLostCommits();
+        hasCheckedLog = true;
+      }
       // All unmarked files are alike, so the first mark goes into the file itself.
       do {
         // A log that begins empty only grows, so an earlier copy of it is known by its size.

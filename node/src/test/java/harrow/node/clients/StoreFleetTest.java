@@ -412,4 +412,20 @@ class StoreFleetTest {
     assertThat(told.stored()).as("as a value").isFalse();
     assertThat(told.bytes()).hasSize(4).isEqualTo(open.bytes());
   }
+
+  @Test
+  @OpenBug(id = "B970", failsWith = "while its author's disk hangs")
+  void aMemberWaitsForNoAuthorWhoseDiskHangsInMidView() {
+    Client author = join(0, 1, 2).get(1);
+    keep(author, "first", DAY_S);
+    pass(3);
+    disk(2).fault = Fault.FULL;
+    keep(author, "brief", 1);
+    keep(author, "lasting", DAY_S);
+    pass(3);
+    disk(1).hangs = true;
+    disk(2).fault = Fault.NONE;
+    pass(60);
+    assertThat(followed(2)).as("while its author's disk hangs").contains("lasting");
+  }
 }
