@@ -6,8 +6,10 @@
 
 **Cause.** A write to a pipe was taken for the consumer's word, and a pipe takes 64 KiB.
 
-**Fix.** `sub` acknowledges a line once the pipe shows that it was read. For one second in all it gives one line at a time, so that `head` takes no more than it prints. At its end it waits 10 s for the reader, or 1 s at a signal. One that is still there has the rest as it would a file, since it may be waiting for `sub` to end.
+**Fix.** `sub` acknowledges a line once the pipe shows that it was read. For one second in all it gives one line at a time, so that `head` takes no more than it prints. At its end it waits 10 s for the reader, or at a signal 5 s, and 1 s if it has read nothing. One that is still there has the rest as it would a file, since it may be waiting for `sub` to end.
 
-**What failed.** A second tester broke the first version. Giving every line its turn starved a reader that polls. Acknowledging nothing unread at a signal repeated all that a slow reader then handled.
+**What failed.** A second tester broke the first version. Giving every line its turn starved a reader that polls. Acknowledging nothing unread at a signal repeated all that a slow reader then handled. Waiting only 1 s then lost the pipe of a worker that stopped politely.
+
+**Open.** A reader that outlasts the wait and then ends still loses the rest. Only a process that outlives `sub` could know. `PipesIT.orOnlyLongAfterItsEnd` is expected to fail.
 
 **Test.** `PipesIT.whatAReaderHasLeftInThePipeComesAgain`.

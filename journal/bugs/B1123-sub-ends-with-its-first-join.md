@@ -6,6 +6,6 @@
 
 **Cause.** It took the end of that join for a refusal, as the page had ([B1116](B1116-page-beside-a-stopping-node.md)).
 
-**Fix.** It goes on, and the library joins when the node is back.
+**Fix.** It goes on, as `chat` does, and the library joins when the node is back.
 
 **Test.** `StayTest`.

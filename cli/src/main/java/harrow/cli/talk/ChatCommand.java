@@ -74,7 +74,7 @@ public final class ChatCommand implements Callable<Integer> {
                   }
                 });
         ExitHook.install(client, List.of(group));
-        NodeOption.await(client.join(group));
+        Stay.begin(client.join(group));
         for (Status.Disk disk : stores(client, stay)) {
           if (keep.isZero() && disk.group().equals(group)) {
             keep = Duration.ofSeconds(disk.keepChatS());

@@ -244,6 +244,8 @@ public final class PubCommand implements Callable<Integer> {
     if (event instanceof Event.View next) {
       current = next;
       count(next);
+    } else if (event instanceof Event.Left) {
+      quorum.onLeft();
     }
     stay.on(event);
     if (!(event instanceof Event.Message)) {
@@ -278,9 +280,9 @@ public final class PubCommand implements Callable<Integer> {
           label(line) + "too large: a message holds at most 64 KiB, so split it up");
     }
     Duration holdLeft = hold().minus(quorum.await(search));
-    if (minMembers != null && view == null && quorum.isMadeUpByVisitors()) {
+    if (minMembers != null && view == null) {
       // The node counts visitors too, and would send it now.
-      holdLeft = holdLeft.minus(quorum.await(hold()));
+      holdLeft = quorum.holdBesideVisitors(holdLeft);
     }
     if (minMembers != null && quorum.isMadeUpByVisitors()) {
       open.register();

@@ -39,8 +39,23 @@ final class Quorum {
     inView = view.members().size();
     if (present) {
       waitedNs = 0;
-      notifyAll();
     }
+    notifyAll();
+  }
+
+  synchronized void onLeft() {
+    inView = 0;
+    notifyAll();
+  }
+
+  /** Holds one message in the node's place, and returns what is left of its hold. */
+  synchronized Duration holdBesideVisitors(Duration hold) throws InterruptedException {
+    Duration left = hold;
+    for (long beganNs = System.nanoTime(); isMadeUpByVisitors() && left.isPositive(); ) {
+      TimeUnit.NANOSECONDS.timedWait(this, TimeUnit.NANOSECONDS.convert(left));
+      left = hold.minusNanos(System.nanoTime() - beganNs);
+    }
+    return left;
   }
 
   /**

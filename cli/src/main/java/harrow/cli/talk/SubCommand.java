@@ -52,6 +52,9 @@ public final class SubCommand implements Callable<Integer> {
 
   private static final Duration READER_WAIT_AT_SIGNAL = Duration.ofSeconds(1);
 
+  /** One that has had the same signal may first finish the line that it has in hand. */
+  private static final Duration WORKER_WAIT_AT_SIGNAL = Duration.ofSeconds(5);
+
   @Parameters(arity = "1..*", paramLabel = "GROUP", description = "The groups to listen to.")
   private List<String> groups = List.of();
 
@@ -113,7 +116,7 @@ public final class SubCommand implements Callable<Integer> {
             client,
             groups,
             () -> {
-              uptake.finish(READER_WAIT_AT_SIGNAL);
+              uptake.finish(uptake.hasReadAny() ? WORKER_WAIT_AT_SIGNAL : READER_WAIT_AT_SIGNAL);
               printer.abort();
             });
         for (var joined : groups.stream().map(client::join).toList()) {

@@ -61,6 +61,10 @@ final class Uptake {
     }
   }
 
+  boolean hasReadAny() {
+    return pipe.unreadBytes() < writtenBytes.getAsLong();
+  }
+
   private boolean awaitTurn() {
     long beganNs = System.nanoTime();
     boolean wasRead = await(turnsNs);

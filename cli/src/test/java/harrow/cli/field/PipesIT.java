@@ -3,6 +3,7 @@ package harrow.cli.field;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.cli.field.Field.Laptop;
+import harrow.testing.OpenBug;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -51,11 +52,30 @@ class PipesIT {
   }
 
   @Test
-  void soDoesAllThatAFailingReaderNeverRead() {
+  void allThatAFailingReaderNeverReadComesAgain() {
     String sub = "harrow sub ops --consumer failing";
     ana.run(sub + " --count 9 2>said | { until [ -s said ]; do sleep 0.1; done; sleep 4; }");
 
     assertThat(firstOf(sub)).isEqualTo("1");
+  }
+
+  @Test
+  void andWhatAWorkerLeavesThatStopsPolitelyWithIt() {
+    String sub = "harrow sub ops --consumer polite";
+    ana.run(
+        "sh -c 'echo $$ > pid; exec %s' | { read one; sleep 3; kill $(cat pid); sleep 2.5; }"
+            .formatted(sub));
+
+    assertThat(firstOf(sub)).isEqualTo("2");
+  }
+
+  @Test
+  @OpenBug(id = "B1112", failsWith = "what nobody has read")
+  void orOnlyLongAfterItsEnd() {
+    String sub = "harrow sub ops --consumer idle";
+    ana.run("{ %s --count 2; touch over; } | until [ -e over ]; do sleep 0.1; done".formatted(sub));
+
+    assertThat(firstOf(sub)).as("what nobody has read").isEqualTo("1");
   }
 
   @Test

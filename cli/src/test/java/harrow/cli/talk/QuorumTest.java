@@ -48,4 +48,20 @@ class QuorumTest {
   private static List<Member> members(String... names) {
     return Stream.of(names).map(Member::parse).toList();
   }
+
+  @Test
+  void besideAVisitorEachLineHasItsOwnHoldUntilTheNodeGoes() throws InterruptedException {
+    Member me = Member.parse("ana/1");
+    List<Member> both = List.of(me, Member.parse("ben/1"));
+    Quorum two = new Quorum(2);
+    two.on(new Event.View("g", "v", me, both, both, "key", 1), List.of("ben"));
+    long beganNs = System.nanoTime();
+    for (int line = 0; line < 2; line++) {
+      var _ = two.holdBesideVisitors(Duration.ofMillis(100));
+    }
+    assertThat(System.nanoTime() - beganNs).isGreaterThanOrEqualTo(200_000_000);
+
+    Thread.startVirtualThread(two::onLeft);
+    assertThat(two.holdBesideVisitors(Duration.ofSeconds(20))).isPositive();
+  }
 }
