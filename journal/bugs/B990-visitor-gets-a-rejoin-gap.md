@@ -10,3 +10,5 @@
 *Cost:* a backup from before that visit knows nothing of it, like an emptied disk. A visitor that gives its position is told in any case.
 
 **Test.** `GapsTest.aVisitorIsNotTakenForAMemberThatWasCutOff` and `norIsAnybodyForAVisitorThatLeftBeforeARestart`.
+
+A tester of this fix, a model, found that a device which had taken its own revocation, and was issued again, then gave no gap: only its registration had shown the join. That is now noted apart (`EarlierJoinTest`).

@@ -148,7 +148,7 @@ public final class PubCommand implements Callable<Integer> {
   private Event.@Nullable View current;
   private volatile boolean allConfirmed = true;
   private volatile boolean keptForTooFew;
-  private volatile boolean keptAlone;
+  private volatile boolean keptForAbsentees;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -198,7 +198,7 @@ public final class PubCommand implements Callable<Integer> {
         open.arriveAndAwaitAdvance();
         printer.flush();
       }
-      if (keptAlone && isRefused(client)) {
+      if (keptForAbsentees && isRefused(client)) {
         throw new IOException(
             "a peer says that this node is revoked, so what it keeps may reach nobody");
       }
@@ -380,8 +380,10 @@ public final class PubCommand implements Callable<Integer> {
     if (id != null && !complete && outcome instanceof Outcome.Confirmed heard && !heard.alone()) {
       keptForTooFew = true;
     }
-    if (id != null && outcome instanceof Outcome.Confirmed heard && heard.alone()) {
-      keptAlone = true;
+    if (id != null
+        && outcome instanceof Outcome.Confirmed heard
+        && (heard.alone() || !away.isEmpty())) {
+      keptForAbsentees = true;
     }
     if (json) {
       var result = Json.outcome(outcome).put("group", group);

@@ -46,13 +46,14 @@ class StaleNewsIT {
     assertThat(ended.status()).as(ended.output()).isEqualTo(complete ? 0 : 3);
   }
 
-  @Test
-  void pubFailsIfItKeptAMessageAtANodeThatItsPeersRefuse() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"", ",'cy/1'"})
+  void pubFailsIfItKeptAMessageAtANodeThatItsPeersRefuse(String company) throws Exception {
     String refused =
         "{'event':'status','node':'ana','peers':[{'name':'ben','reach':'refuses_us'}]}";
-    String alone = view("'ben'", true).replace(",'ben/1'", "");
+    String apart = view("'ben'", true).replace(",'ben/1'", company);
     Map<String, String> answers =
-        Map.of("status", refused, "join", alone, "send", SAVED + "\n" + STABLE);
+        Map.of("status", refused, "join", apart, "send", SAVED + "\n" + STABLE);
 
     Ended ended = run(answers::get, "harrow pub ops --keep 1h --hold 0 hi");
 

@@ -23,6 +23,8 @@ public final class LastMembership {
   private long endedUs;
   private boolean hadVisitor;
   private boolean hasVisitor;
+  private boolean hadBelonged;
+  private boolean hasBelonged;
   private long savedEnd = NONE;
   private List<byte[]> records = List.of();
 
@@ -36,6 +38,7 @@ public final class LastMembership {
     end = in.id();
     savedEnd = end;
     hadVisitor = in.remaining() > 0 ? in.flag() : end != NONE;
+    hadBelonged = in.remaining() > 0 && in.flag();
     records = List.of(record);
   }
 
@@ -80,6 +83,20 @@ public final class LastMembership {
     return hadVisitor;
   }
 
+  void onBelonging() {
+    if (!hasBelonged) {
+      hasBelonged = true;
+      if (!records.isEmpty()) {
+        save(savedEnd);
+      }
+    }
+  }
+
+  /** Whether the device belonged in an earlier run, under any credential. */
+  boolean hadBelonged() {
+    return hadBelonged;
+  }
+
   /** What the disk should keep. It is the same list until something has changed. */
   List<byte[]> records() {
     return records;
@@ -88,6 +105,11 @@ public final class LastMembership {
   private void save(long reached) {
     savedEnd = reached;
     records =
-        List.of(new Writer(Long.BYTES + 1).id(reached).flag(hadVisitor || hasVisitor).toBytes());
+        List.of(
+            new Writer(Long.BYTES + 2)
+                .id(reached)
+                .flag(hadVisitor || hasVisitor)
+                .flag(hadBelonged || hasBelonged)
+                .toBytes());
   }
 }

@@ -159,6 +159,7 @@ public final class Registrar implements Service {
   /** From now on this device belongs to the group. */
   public void join(String group) {
     open(group).join();
+    lastMembership(group).onBelonging();
   }
 
   /** It no longer does. Returns some members of the group that have noted that so far. */
@@ -186,7 +187,7 @@ public final class Registrar implements Service {
   /** See {@link harrow.protocol.api.Protocol#wasInEarlierRun}. */
   public boolean wasInEarlierRun(String group, boolean passing) {
     return byGroup.get(group) instanceof Kept kept
-        && (passing ? kept.last.hadVisitor() : kept.hadJoined);
+        && (passing ? kept.last.hadVisitor() : kept.hadJoined || kept.last.hadBelonged());
   }
 
   Unfinished unfinished(String group) {
