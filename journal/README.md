@@ -32,6 +32,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [What an emptied disk sends alone](emptied-authors.md)
 - [Keys on time](keys-on-time.md)
 - [Kept messages for devices that their author had not heard of](left-out-devices.md)
+- [Stores and new keys](stores-and-new-keys.md)
 
 ### Keys and trust
 
@@ -120,6 +121,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [An attacker that does not know the key schedule](attacker.md)
 - [Seeing faults in the key from outside](key-audit.md)
 - [Hunting the store](store-hunt.md)
+- [What a record of gaps and lists can ask](what-a-record-can-ask.md)
 
 ## Attacks and checks
 
@@ -190,19 +192,15 @@ The reports of the large runs are in [results/](results).
 - [B252](bugs/B252-two-addresses-take-the-cookies.md): junk from two addresses takes all the cookies
 - [B300](bugs/B300-late-behind-nat.md): views are late behind NAT
 - [B301](bugs/B301-crawl-behind-nat.md): a group crawls behind NAT
-- [B430](bugs/B430-long-off-after-a-fast-clock.md): long off after a fast clock
 - [B431](bugs/B431-no-clock-before-the-split.md): no clock before the split
 - [B432](bugs/B432-reissued-device-is-owed-nothing.md): reissued device is owed nothing
-- [B433](bugs/B433-replacement-from-an-emptied-disk.md): replacement from an emptied disk
 - [B435](bugs/B435-time-switched-off.md): time switched off
 - [B437](bugs/B437-value-under-a-revoked-one.md): value under a revoked one
 - [B521](bugs/B521-rollback-revokes-too-little.md): a restored deputy, or an authority whose whole disk was rolled back, revokes too little
 - [B522](bugs/B522-asking-breaks-two-figures.md): asking before trusting breaks two figures
 - [B545](bugs/B545-starved-root.md): a starved root keeps its group behind
-- [B613](bugs/B613-bridge-without-state.md): without `--state`, a restart of the bridge loses kept messages
 - [B666](bugs/B666-node-stops-before-its-consumer.md): A busy consumer that outlives its node repeats what it handles meanwhile
 - [B700](bugs/B700-mqtt-client-that-does-not-wait.md): the bridge refuses a client that publishes and closes at once
-- [B703](bugs/B703-late-stop-on-a-slow-disk.md): SIGTERM takes over 5 s on a slow disk
 - [B705](bugs/B705-talk-apart-on-a-full-disk.md): devices that talked apart on full disks come back without a gap
 - [B734](bugs/B734-signed-again-loses-its-place.md): a message that is signed again loses its place and its receipts
 - [B740](bugs/B740-restored-disk-fires-a-will.md): a restored disk fired a discarded will
@@ -213,18 +211,24 @@ The reports of the large runs are in [results/](results).
 - [B786](bugs/B786-earlier-build-waits-for-a-visitor.md): a node of an earlier build waits for a visitor's receipt
 - [B791](bugs/B791-old-disk-two-turns-behind.md): an old disk cannot order its leave against a join that followed another leave
 - [B813](bugs/B813-liar-confirms-a-leave.md): a lying member can have a leave confirmed
-- [B814](bugs/B814-leaves-crowded-out.md): in a merge, a member can crowd out a leaver's signature
 - [B815](bugs/B815-short-wait-does-not-age.md): a short wait in the network does not age a message
 - [B816](bugs/B816-no-pass-shows-grants.md): a device without a pass shows its groups to a relay
 - [B817](bugs/B817-relay-learns-sites.md): a relay learns sites, and who looks for the same group
-- [B819](bugs/B819-many-revocations-are-slow.md): the last of a deputy's revocations took 17 s to reach the node
 - [B821](bugs/B821-replacement-born-revoked.md): a name that only another copy has revoked is issued void
 - [B840](bugs/B840-default-hold-waited-in-vain.md): under lasting overload, a send waited all its 30 s to be refused
 - [B842](bugs/B842-false-list-released-min-members.md): a false root releases a `min_members` send
 - [B849](bugs/B849-slow-cores-fall-behind.md): large, busy groups fall behind on slow cores
-- [B911](bugs/B911-replaced-message-delivered-last.md): a keyed message was delivered after its replacement
-- [B922](bugs/B922-left-in-the-bridge.md): what is left in the bridge
-- [B302](bugs/B302-fade-onto-a-longer-route.md): a fade that ends on a longer route ends a link's views
+- [B879](bugs/B879-a-large-bucket-passes-for-a-wide-uplink.md): a shaper's large bucket passed for a wide uplink
+- [B881](bugs/B881-leavers-dial-across-the-uplinks.md): a mass leave on long paths ended unconfirmed
+- [B967](bugs/B967-damaged-signature-of-a-run.md): a damaged message keeps those before it from being passed on
+- [B970](bugs/B970-author-hangs-in-mid-view.md): an author whose disk hangs in mid-view is waited for
+- [B994](bugs/B994-newcomer-gets-a-needless-gap.md): after a reboot, a newcomer gets a gap for older messages (open if no member knows better)
+- [B995](bugs/B995-gap-comes-early.md): a gap comes before the lacking message has expired
+- [B1000](bugs/B1000-visitor-releases-a-send.md): a visitor releases `pub --min-members` (open for one that comes later)
+- [B1021](bugs/B1021-next-deputy-spares-a-lost-device.md): appointing the next deputy first kept a lost device owed
+- [B1023](bugs/B1023-stamp-freezes-a-key.md): a stamp far ahead freezes a key
+- [B1024](bugs/B1024-unproved-names.md): a member can send under another's name
+- [B1112](bugs/B1112-a-pipe-swallows-kept-messages.md): a stopped pipeline lost the kept messages in its pipe
 
 ### Ended by receipts, the register or the store
 
@@ -698,3 +702,66 @@ Their pages were written while they were open.
 - [B733](bugs/B733-outsider-stays-full.md): a device outside the view goes on calling its disk full
 - [B524](bugs/B524-original-misses-its-copy.md): an authority does not revoke what its copy has issued
 - [B525](bugs/B525-short-absence-skips-the-asking.md): a node that was alone for under 5 s does not ask for revocations
+- [B430](bugs/B430-long-off-after-a-fast-clock.md): long off after a fast clock
+- [B433](bugs/B433-replacement-from-an-emptied-disk.md): replacement from an emptied disk
+- [B613](bugs/B613-bridge-without-state.md): without `--state`, a restart of the bridge loses kept messages
+- [B703](bugs/B703-late-stop-on-a-slow-disk.md): SIGTERM takes over 5 s on a slow disk
+- [B814](bugs/B814-leaves-crowded-out.md): in a merge, a member can crowd out a leaver's signature
+- [B819](bugs/B819-many-revocations-are-slow.md): the last of a deputy's revocations took 17 s to reach the node
+- [B911](bugs/B911-replaced-message-delivered-last.md): a keyed message was delivered after its replacement
+- [B922](bugs/B922-left-in-the-bridge.md): what is left in the bridge
+- [B302](bugs/B302-fade-onto-a-longer-route.md): a fade that ends on a longer route ends a link's views
+- [B950](bugs/B950-caught-up-before-a-put.md): `caught_up` came without a value of the first view
+- [B951](bugs/B951-paused-node-blames-its-disk.md): a paused node blamed its disk
+- [B952](bugs/B952-will-put-alone-stays-home.md): a will that was put alone stayed home after a restart
+- [B953](bugs/B953-stored-unknown-called-proved.md): the `unknown` of a stored message was called proved
+- [B954](bugs/B954-last-second-cut-off.md): a kept message's last second was cut off
+- [B955](bugs/B955-backlog-before-left.md): a rejoin's backlog came before `left`
+- [B956](bugs/B956-damaged-index-hides-rows.md): a damaged index hid messages and values
+- [B957](bugs/B957-stale-receipts-of-a-file.md): an author's receipts of a file were stale
+- [B958](bugs/B958-released-will-after-a-deputys-end.md): a released will fired after its deputy's end
+- [B959](bugs/B959-restored-credential-loses-its-key.md): a restored machine's replacement lost to what it replaced
+- [B960](bugs/B960-paused-receiver-revives-a-message.md): a paused node took an expired message for fresh
+- [B961](bugs/B961-order-after-a-stall.md): an author's order broke as its disk came back
+- [B962](bugs/B962-damaged-log.md): a damaged log undid saves without a word
+- [B963](bugs/B963-power-cut-after-a-restore.md): a power cut after a restore lost later saves
+- [B964](bugs/B964-acknowledgements-lost-in-a-stop.md): acknowledgements were lost in a stop
+- [B965](bugs/B965-raw-record-of-a-revoked-author.md): a revoked author's put came as a raw record
+- [B966](bugs/B966-gap-beside-an-addendum.md): a replacement got a gap for a message that it was given
+- [B968](bugs/B968-gap-behind-a-long-backlog.md): a long backlog raised a needless gap
+- [B969](bugs/B969-replaced-message-out-of-order.md): a replaced message was followed out of order
+- [B990](bugs/B990-visitor-gets-a-rejoin-gap.md): a visitor's first join gets a `rejoin` gap
+- [B991](bugs/B991-old-list-is-called-complete.md): a status calls an old view's list complete
+- [B992](bugs/B992-gap-for-a-quick-return.md): a new member gets a gap for a calm leave and return
+- [B993](bugs/B993-missing-without-a-grant.md): a device that outlasts its deputy with fewer grants is missing for ever
+- [B996](bugs/B996-rebooted-witness-forgets.md): after its witness's reboot, a left-out device gets only a gap
+- [B997](bugs/B997-keyed-message-expires-unseen.md): a keyed message expires unseen, and no gap comes
+- [B998](bugs/B998-commands-wait-for-a-frozen-node.md): commands wait for ever at a frozen node
+- [B999](bugs/B999-pub-at-a-refused-node.md): `pub --keep` succeeds at a node that its peers refuse
+- [B1020](bugs/B1020-unvetted-device-learns-who-belongs.md): a revoked device learned who belongs, while it was asked about
+- [B1022](bugs/B1022-restored-credential-is-deaf.md): a machine that was restored from before a reissue got no kept message
+- [B1050](bugs/B1050-starved-node-left-its-client-unread.md): a starved node left its own client's sends unread
+- [B1051](bugs/B1051-pauses-faster-than-proofs.md): pauses that came faster than proofs held sends for long
+- [B1052](bugs/B1052-ample-sites-were-not-nominated.md): a thin root kept its group although ample sites hung from it
+- [B1054](bugs/B1054-silent-backup.md): a member waited for a dead backup, and was left out
+- [B1055](bugs/B1055-flush-had-one-share-of-the-checks.md): a key waited for other groups' signature checks
+- [B1056](bugs/B1056-root-moved-among-the-starved.md): a starved root stood aside for members that were as starved
+- [B1080](bugs/B1080-first-starts-left-cold.md): nodes that first started together began with cold code
+- [B1081](bugs/B1081-one-lost-probe-ends-a-search.md): one lost packet ended a search
+- [B1082](bugs/B1082-sure-of-a-dead-root.md): a new root did not wait for members that were still sure of the old
+- [B1083](bugs/B1083-a-wide-search-starves-the-others.md): one group's search kept the others' from a thin uplink
+- [B1084](bugs/B1084-orphans-go-back-to-leavers.md): orphans kept going back to members that had left
+- [B1085](bugs/B1085-one-lost-question-lets-a-revoked-device-in.md): one lost question let a revoked device in
+- [B1110](bugs/B1110-expired-local-topics-fill-the-room.md): expired local topics filled their room for good
+- [B1111](bugs/B1111-acks-lost-with-a-node.md): acknowledgements that were lost with a node were never made again
+- [B1113](bugs/B1113-a-bridge-that-ends-saves-nothing.md): a bridge that ended by itself saved nothing
+- [B1114](bugs/B1114-refused-release.md): a release that found no room was never made again
+- [B1115](bugs/B1115-page-revives-a-replaced-line.md): an open page marked the newer keyed line as replaced
+- [B1116](bugs/B1116-page-beside-a-stopping-node.md): a page that started beside a stopping node stayed out of its group
+- [B1117](bugs/B1117-a-pipe-hides-files-and-expiry.md): a piped `sub` said nothing of a file, or of an expiry
+- [B1118](bugs/B1118-piped-watch.md): a piped `watch` gave no values
+- [B1119](bugs/B1119-local-users-while-the-node-is-away.md): the bridge refused the node's Unix group while the node was away
+- [B1120](bugs/B1120-damaged-bridge-state.md): the bridge believed damaged files
+- [B1121](bugs/B1121-a-followers-live-copies-out-of-place.md): a follower's live copies came out of their place
+- [B1122](bugs/B1122-mqtt-shows-a-clearing-as-the-value.md): MQTT subscribers got a clearing as the value
+- [B1123](bugs/B1123-sub-ends-with-its-first-join.md): `sub` ended if its node stopped during a first join
