@@ -8,4 +8,4 @@
 
 **Test.** `UnheardWillTest`.
 
-**Found by.** The `t3-record` tester, a model.
+**Found by.** A tester of the record, a model.

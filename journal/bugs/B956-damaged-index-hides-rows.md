@@ -10,4 +10,4 @@ Damage that comes during a run is found only at the next start. A flipped bit in
 
 **Test.** `IndexDamageTest`.
 
-**Found by.** The `t3-operator` tester, a model.
+**Found by.** A tester of the operator's tools, a model.

@@ -8,4 +8,4 @@
 
 **Test.** `ClaimsTest.aNodeThatMaySignNothingStillDiscardsAWill`.
 
-**Found by.** The `t3-operator` tester, a model.
+**Found by.** A tester of the operator's tools, a model.

@@ -8,4 +8,4 @@
 
 **Test.** `DiskTest.aDamagedLogIsReportedAndATornOneIsNot`.
 
-**Found by.** The `t3-operator` tester, a model.
+**Found by.** A tester of the operator's tools, a model.
