@@ -1,4 +1,4 @@
-# B1000: a visitor releases `pub --min-members` (open for one that comes later)
+# B1000: a visitor released `pub --min-members`
 
 **Found by** a tester, a model.
 
@@ -6,10 +6,10 @@
 
 **Cause.** `pub` counts no visitors, and the node's `min_members` does.
 
-**Fix.** `pub` keeps the message back while only visitors make up the number.
+**Fix.** A send can say `"count_passing":false`, as `pub` does. The node then counts as `pub` does wherever it lets a send go: in the outbox, when it seals one anew, and before it saves a kept one.
+The default is unchanged, since programs may rely on it. `pub` also keeps a message back itself while only visitors make up the number, for a node of an earlier build ignores the field.
 
-**What stays open.** A visitor that comes once the node holds the send. Waiting out the whole hold in `pub` was tried, but `status` then shows no held send. The node would need a new field to count as `pub` does.
+**What failed.** That wait alone was the first fix, and missed a visitor that came once the node held the send. Waiting out the whole hold in `pub` was tried, but `status` then shows no held send.
+A tester of the first fix, a model, found that its wait outlasted a stopped node, and that a stream had one hold for all its lines. Each line now has its own, which a `left` ends (`QuorumTest`).
 
-**Test.** `StaleNewsIT.aVisitorDoesNotReleaseAMessageThatNeedsAnotherMember`. `norDoesOneThatComesLater` is expected to fail.
-
-A tester of this fix, a model, found that its wait outlasted a stopped node, and that a stream had one hold for all its lines. Each line now has its own, which a `left` ends (`QuorumTest`).
+**Test.** `MinMembersTest`, `StaleNewsIT.aVisitorDoesNotReleaseAMessageThatNeedsAnotherMember` and `norDoesOneThatComesLater`.

@@ -13,6 +13,7 @@ import java.util.OptionalLong;
  * @param priority one client's messages to a group keep their order only within a priority
  * @param view the id of the only view that it may go out in, if any
  * @param dateMs see {@link #dated}
+ * @param countsVisitors see {@link #notCountingVisitors}
  */
 public record Send(
     String group,
@@ -22,12 +23,26 @@ public record Send(
     int resends,
     Priority priority,
     Optional<String> view,
-    OptionalLong dateMs) {
+    OptionalLong dateMs,
+    boolean countsVisitors) {
   /** Rejects negative settings. */
   public Send {
     if (hold.isNegative() || minMembers < 1 || resends < 0) {
       throw new IllegalArgumentException("hold and resends start at 0, and minMembers at 1");
     }
+  }
+
+  /** A send for which every member counts. */
+  public Send(
+      String group,
+      Payload payload,
+      Duration hold,
+      int minMembers,
+      int resends,
+      Priority priority,
+      Optional<String> view,
+      OptionalLong dateMs) {
+    this(group, payload, hold, minMembers, resends, priority, view, dateMs, true);
   }
 
   /** A send without a date. */
@@ -55,12 +70,20 @@ public record Send(
 
   /** Returns this send with another limit on how long it is held. */
   public Send holdingFor(Duration hold) {
-    return new Send(group, payload, hold, minMembers, resends, priority, view, dateMs);
+    return new Send(
+        group, payload, hold, minMembers, resends, priority, view, dateMs, countsVisitors);
   }
 
   /** Returns this send, held until the view has this many members, the sender included. */
   public Send toAtLeast(int members) {
-    return new Send(group, payload, hold, members, resends, priority, view, dateMs);
+    return new Send(group, payload, hold, members, resends, priority, view, dateMs, countsVisitors);
+  }
+
+  /**
+   * Returns this send, for which others that are only passing do not make up {@link #toAtLeast}.
+   */
+  public Send notCountingVisitors() {
+    return new Send(group, payload, hold, minMembers, resends, priority, view, dateMs, false);
   }
 
   /**
@@ -72,12 +95,14 @@ public record Send(
    * measured. journal/client-library.md explains the mark.
    */
   public Send resending(int times) {
-    return new Send(group, payload, hold, minMembers, times, priority, view, dateMs);
+    return new Send(
+        group, payload, hold, minMembers, times, priority, view, dateMs, countsVisitors);
   }
 
   /** Returns this send with another priority. */
   public Send withPriority(Priority priority) {
-    return new Send(group, payload, hold, minMembers, resends, priority, view, dateMs);
+    return new Send(
+        group, payload, hold, minMembers, resends, priority, view, dateMs, countsVisitors);
   }
 
   /**
@@ -90,7 +115,16 @@ public record Send(
 
   /** Returns this send, refused unless it goes out in the view with this id. It cannot be kept. */
   public Send onlyInView(String id) {
-    return new Send(group, payload, hold, minMembers, resends, priority, Optional.of(id), dateMs);
+    return new Send(
+        group,
+        payload,
+        hold,
+        minMembers,
+        resends,
+        priority,
+        Optional.of(id),
+        dateMs,
+        countsVisitors);
   }
 
   /**
@@ -99,10 +133,19 @@ public record Send(
    */
   public Send dated(long atMs) {
     return new Send(
-        group, payload, hold, minMembers, resends, priority, view, OptionalLong.of(atMs));
+        group,
+        payload,
+        hold,
+        minMembers,
+        resends,
+        priority,
+        view,
+        OptionalLong.of(atMs),
+        countsVisitors);
   }
 
   Send withPayload(Payload payload) {
-    return new Send(group, payload, hold, minMembers, resends, priority, view, dateMs);
+    return new Send(
+        group, payload, hold, minMembers, resends, priority, view, dateMs, countsVisitors);
   }
 }

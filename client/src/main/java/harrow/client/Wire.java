@@ -30,6 +30,9 @@ final class Wire {
             .put("hold_ms", TimeUnit.MILLISECONDS.convert(send.hold()))
             .put("min_members", send.minMembers())
             .put("priority", send.priority().name().toLowerCase(Locale.ROOT));
+    if (!send.countsVisitors()) {
+      json.put("count_passing", false);
+    }
     send.view().ifPresent(view -> json.put("view", view));
     send.dateMs().ifPresent(dateMs -> json.put("date_ms", dateMs - originMs));
     return withPayload(json, send.payload());

@@ -281,7 +281,7 @@ public final class PubCommand implements Callable<Integer> {
     }
     Duration holdLeft = hold().minus(quorum.await(search));
     if (minMembers != null && view == null) {
-      // The node counts visitors too, and would send it now.
+      // A node of an earlier build counts visitors too, and would send it now.
       holdLeft = quorum.holdBesideVisitors(holdLeft);
     }
     if (minMembers != null && quorum.isMadeUpByVisitors()) {
@@ -300,6 +300,9 @@ public final class PubCommand implements Callable<Integer> {
             resend ? RESENDS : 0,
             priority,
             Optional.ofNullable(view));
+    if (minMembers != null) {
+      send = send.notCountingVisitors();
+    }
     if (keep != null && file != null) {
       sendFile(client, file, file.handOver(client, send, keep));
       return;

@@ -3,7 +3,6 @@ package harrow.cli.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.cli.node.Machine.Ended;
-import harrow.testing.OpenBug;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -73,7 +72,6 @@ class StaleNewsIT {
   }
 
   @Test
-  @OpenBug(id = "B1000", failsWith = "while only a visitor is there")
   void norDoesOneThatComesLater() throws Exception {
     try (Machine machine = new Machine(directory)) {
       var ana = machine.device("ana").start();

@@ -89,9 +89,17 @@ final class KeptSends {
         if (!(desk.openView(group) instanceof Event.View open)) {
           return "the group had a view";
         }
-        return open.members().size() < asked.minMembers() && !isForAnother(open)
+        return counted(open) < asked.minMembers() && !isForAnother(open)
             ? "the view had " + asked.minMembers() + " members"
             : registerObstacle();
+      }
+
+      private long counted(Event.View open) {
+        String self = GroupKept.nameOf(open.me());
+        return open.members().size()
+            - open.absence().passing().stream()
+                .filter(visitor -> !asked.countsVisitors() && !visitor.equals(self))
+                .count();
       }
 
       private boolean isForAnother(Event.View open) {

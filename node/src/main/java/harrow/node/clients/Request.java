@@ -53,6 +53,7 @@ public sealed interface Request {
       Payload payload,
       long holdMs,
       int minMembers,
+      boolean countsVisitors,
       Priority priority,
       String view,
       OptionalLong dateMs)
@@ -76,6 +77,18 @@ public sealed interface Request {
         Priority priority,
         String view) {
       this(group, ref, payload, holdMs, minMembers, priority, view, OptionalLong.empty());
+    }
+
+    public Send(
+        String group,
+        String ref,
+        Payload payload,
+        long holdMs,
+        int minMembers,
+        Priority priority,
+        String view,
+        OptionalLong dateMs) {
+      this(group, ref, payload, holdMs, minMembers, true, priority, view, dateMs);
     }
   }
 

@@ -51,9 +51,11 @@ final class Sends {
         request.payload(),
         request.holdMs(),
         request.minMembers(),
+        request.countsVisitors(),
         request.priority(),
         request.view(),
-        request.dateMs());
+        request.dateMs(),
+        null);
   }
 
   /** Its outcome is to bear the id under which it has been kept. */

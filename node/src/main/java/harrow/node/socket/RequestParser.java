@@ -54,6 +54,7 @@ public final class RequestParser {
           "data",
           "hold_ms",
           "min_members",
+          "count_passing",
           "priority",
           "view",
           "date_ms",
@@ -213,6 +214,7 @@ public final class RequestParser {
         payload(),
         count("hold_ms", (int) Request.Send.DEFAULT_HOLD_MS),
         count("min_members", 0),
+        !fields.containsKey("count_passing") || flag("count_passing"),
         priority(),
         view(),
         date());

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param client sends with the same client number and priority keep their order
  * @param holdMs how long it may be held; 0 refuses instead of holding
  * @param minMembers hold until the view is this large
+ * @param countsVisitors whether others that are only passing count towards that
  * @param view the id of the only view that it may go out in, or empty for any
  * @param dateMs a time on this node's clock, which each member is told on its own (O17)
  * @param readers if not null, it is refused rather than go out in a view with anybody else
@@ -20,6 +21,7 @@ public record Send(
     Payload payload,
     long holdMs,
     int minMembers,
+    boolean countsVisitors,
     Priority priority,
     String view,
     OptionalLong dateMs,
@@ -34,7 +36,7 @@ public record Send(
       Priority priority,
       String view,
       OptionalLong dateMs) {
-    this(token, client, payload, holdMs, minMembers, priority, view, dateMs, null);
+    this(token, client, payload, holdMs, minMembers, true, priority, view, dateMs, null);
   }
 
   /** A send without a date. */
@@ -55,16 +57,37 @@ public record Send(
   }
 
   public Send carrying(Payload other, OptionalLong itsDateMs) {
-    return new Send(token, client, other, holdMs, minMembers, priority, view, itsDateMs, readers);
+    return new Send(
+        token,
+        client,
+        other,
+        holdMs,
+        minMembers,
+        countsVisitors,
+        priority,
+        view,
+        itsDateMs,
+        readers);
   }
 
   public Send withHoldMs(long otherMs) {
-    return new Send(token, client, payload, otherMs, minMembers, priority, view, dateMs, readers);
+    return new Send(
+        token,
+        client,
+        payload,
+        otherMs,
+        minMembers,
+        countsVisitors,
+        priority,
+        view,
+        dateMs,
+        readers);
   }
 
   /** If it is tied to a view, that is the one in which it was saved. */
   public Send onlyFor(Readers those) {
     String only = view.isEmpty() ? "" : those.view();
-    return new Send(token, client, payload, holdMs, minMembers, priority, only, dateMs, those);
+    return new Send(
+        token, client, payload, holdMs, minMembers, countsVisitors, priority, only, dateMs, those);
   }
 }

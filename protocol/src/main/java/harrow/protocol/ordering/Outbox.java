@@ -254,7 +254,7 @@ public final class Outbox {
     Send send = entry.send;
     if (!open.hold().admitsSendOf(entry.offeredUs())) {
       return Obstacle.DEPARTURE;
-    } else if (open.roster().size() < send.minMembers()) {
+    } else if (!open.isLargeEnoughFor(send)) {
       return Obstacle.MEMBERS;
     } else if (!isAdmitted(send, open) && !(line.overdraws && open.pending().mayOverdraw())) {
       return Obstacle.OVERLOAD;

@@ -3,6 +3,7 @@ package harrow.protocol.ordering;
 import static harrow.protocol.station.Agenda.LONG_AGO;
 
 import harrow.protocol.api.Audit;
+import harrow.protocol.api.Send;
 import harrow.protocol.frame.Digest;
 import harrow.protocol.frame.Entry;
 import harrow.protocol.frame.ReceiptFrame;
@@ -284,10 +285,15 @@ public final class View {
             send ->
                 send.view().isEmpty()
                     && Outbox.isMeantFor(send, this)
-                    && send.minMembers() <= roster.size()
+                    && isLargeEnoughFor(send)
                     && hold.admitsSend(),
             hasNewcomers)
         .forEach(this::send);
+  }
+
+  boolean isLargeEnoughFor(Send send) {
+    return send.minMembers()
+        <= (send.countsVisitors() ? roster.size() : roster.sizeWithoutVisitorsBut(me));
   }
 
   public SendHold hold() {
