@@ -1,4 +1,4 @@
-# B111: expired local topics filled their room for good
+# B1110: expired local topics filled their room for good
 
 **Found by** a model, by reading.
 

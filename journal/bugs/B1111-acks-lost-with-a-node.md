@@ -1,4 +1,4 @@
-# B111: acknowledgements that were lost with a node were never made again
+# B1111: acknowledgements that were lost with a node were never made again
 
 **Found by** a model, by reading.
 

@@ -1,4 +1,4 @@
-# B111: a stopped pipeline lost the kept messages in its pipe
+# B1112: a stopped pipeline lost the kept messages in its pipe
 
 **Found by** a tester of the clients, a model.
 

@@ -1,4 +1,4 @@
-# B111: a bridge that ended by itself saved nothing
+# B1113: a bridge that ended by itself saved nothing
 
 **Found by** a tester of the clients, a model.
 

@@ -1,4 +1,4 @@
-# B111: a release that found no room was never made again
+# B1114: a release that found no room was never made again
 
 **Found by** a tester of the clients, a model.
 

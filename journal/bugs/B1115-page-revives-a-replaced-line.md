@@ -1,4 +1,4 @@
-# B111: an open page marked the newer keyed line as replaced
+# B1115: an open page marked the newer keyed line as replaced
 
 **Found by** a tester of the clients, a model.
 

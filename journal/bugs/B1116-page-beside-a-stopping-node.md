@@ -1,4 +1,4 @@
-# B111: a page that started beside a stopping node stayed out of its group
+# B1116: a page that started beside a stopping node stayed out of its group
 
 **Found by** a tester of the clients, a model.
 

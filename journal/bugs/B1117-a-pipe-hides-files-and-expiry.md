@@ -1,4 +1,4 @@
-# B111: a piped `sub` said nothing of a file, or of an expiry
+# B1117: a piped `sub` said nothing of a file, or of an expiry
 
 **Found by** a tester of the clients, a model.
 

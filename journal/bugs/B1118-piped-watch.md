@@ -1,4 +1,4 @@
-# B111: a piped `watch` gave no values
+# B1118: a piped `watch` gave no values
 
 **Found by** a tester of the clients, a model.
 

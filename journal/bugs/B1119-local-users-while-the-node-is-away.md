@@ -1,4 +1,4 @@
-# B111: the bridge refused the node's Unix group while the node was away
+# B1119: the bridge refused the node's Unix group while the node was away
 
 **Found by** a tester of the operator's tools, a model.
 

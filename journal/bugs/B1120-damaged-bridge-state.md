@@ -1,4 +1,4 @@
-# B112: the bridge believed damaged files
+# B1120: the bridge believed damaged files
 
 **Found by** a tester of the operator's tools, a model.
 

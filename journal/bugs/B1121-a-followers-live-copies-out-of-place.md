@@ -1,4 +1,4 @@
-# B112: a follower's live copies came out of their place
+# B1121: a follower's live copies came out of their place
 
 **Found by** a tester of the clients, a model.
 

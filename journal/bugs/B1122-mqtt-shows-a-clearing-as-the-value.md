@@ -1,4 +1,4 @@
-# B112: MQTT subscribers got a clearing as the value
+# B1122: MQTT subscribers got a clearing as the value
 
 **Found by** a tester of the clients, a model.
 

@@ -1,4 +1,4 @@
-# B112: `sub` ended if its node stopped during a first join
+# B1123: `sub` ended if its node stopped during a first join
 
 **Found by** a tester of the fixes, a model.
 
