@@ -6,10 +6,10 @@
 
 **Cause.** A write to a pipe was taken for the consumer's word, and a pipe takes 64 KiB.
 
-**Fix.** `sub` acknowledges a line once the pipe shows that it was read. For one second in all it gives one line at a time, so that `head` takes no more than it prints. At its end it waits 10 s for the reader, or at a signal 5 s, and 1 s if it has read nothing. One that is still there has the rest as it would a file, since it may be waiting for `sub` to end.
+**Fix.** `sub` acknowledges a line once the pipe shows that it was read. For one second in all it gives one line at a time, so that `head` takes no more than it prints. At its end it waits until the reader has read nothing for 10 s, or at a signal for 5 s, and 1 s if it has read nothing. One that is still there has the rest as it would a file, since it may be waiting for `sub` to end.
 
-**What failed.** A second tester broke the first version. Giving every line its turn starved a reader that polls. Acknowledging nothing unread at a signal repeated all that a slow reader then handled. Waiting only 1 s then lost the pipe of a worker that stopped politely.
+**What failed.** A second tester broke the first version. Giving every line its turn starved a reader that polls. Acknowledging nothing unread at a signal repeated all that a slow reader then handled. Waiting only 1 s then lost the pipe of a worker that stopped politely. A fixed 10 s lost the pipe of a slow worker that was still reading (`PipesIT.andWhatASlowOneLeavesHoweverLongItWorked`).
 
-**Open.** A reader that outlasts the wait and then ends still loses the rest. Only a process that outlives `sub` could know. `PipesIT.orOnlyLongAfterItsEnd` is expected to fail.
+**Open.** A reader that outlasts the wait and then ends still loses the rest. Only a process that outlives `sub` could know, and one fell on paper: in `while :; do harrow sub --count 9; done | worker` each run would repeat, into the same pipe, all that the last had left there. Waiting without a bound hangs a parent that reads only after `sub` has ended, and taking the unread bytes back robs that parent. `PipesIT.orOnlyLongAfterItsEnd` is expected to fail.
 
 **Test.** `PipesIT.whatAReaderHasLeftInThePipeComesAgain`.

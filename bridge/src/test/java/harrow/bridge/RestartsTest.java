@@ -27,6 +27,16 @@ class RestartsTest extends Rig {
   }
 
   @Test
+  void aCopyWhosePubackWasLostIsFollowedByItsSuccessor() {
+    say(STORED + "3206 000167 0001 31" + "3206 000167 0002 32");
+    sent.getFirst().outcome().complete(STABLE);
+    channel.close();
+    confirmAll();
+    connect(STORED + "3a06 000167 0001 31" + "3a06 000167 0002 32");
+    assertThat(sent.getLast().body()).isEqualTo("2");
+  }
+
+  @Test
   void anEqualPublicationUnderAnAnsweredPacketIdIsNoSecondCopy() {
     say(STORED + "3206 000167 0001 31");
     confirmAll();

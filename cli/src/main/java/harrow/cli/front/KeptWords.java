@@ -52,8 +52,17 @@ public final class KeptWords {
       String what = message.expiresIn().isZero() ? "Expired" : "Late";
       lines.add("%s: %s sent this at %s.".formatted(what, message.from(), time(message.sent())));
     }
+    doubt(message).ifPresent(lines::add);
     file(message).ifPresent(file -> lines.add("This is only the caption of " + file));
     return lines;
+  }
+
+  /** A warning for a message whose author is in doubt. */
+  public static Optional<String> doubt(KeptMessage message) {
+    return message.proved()
+        ? Optional.empty()
+        : Optional.of(
+            "Unproved: %s has been revoked, or may not have sent this.".formatted(message.from()));
   }
 
   /** A warning, and a space after it, for a message that may no longer be true. */

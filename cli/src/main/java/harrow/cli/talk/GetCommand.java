@@ -61,8 +61,10 @@ public final class GetCommand implements Callable<Integer> {
     try (Client client = node.connect(_ -> {})) {
       // A node fetches only while it is in the group.
       NodeOption.await(client.visit(group));
+      KeptMessage message = await(client);
+      KeptWords.doubt(message).ifPresent(System.err::println);
       long bytes =
-          await(client)
+          message
               .file()
               .orElseThrow(() -> new IOException(id + " is a message without a file"))
               .bytes();

@@ -125,7 +125,7 @@ public final class SubCommand implements Callable<Integer> {
         try {
           NodeOption.await(done);
         } finally {
-          uptake.finish(READER_WAIT);
+          uptake.finishAfterReader(READER_WAIT);
         }
       }
     }

@@ -56,7 +56,23 @@ final class Uptake {
   /** A reader that outlasts the patience has the rest as it would a file, and may await our end. */
   void finish(Duration patience) {
     ending = true;
-    if (!await(patience.toNanos()) && pipe.hasReader()) {
+    if (!await(patience.toNanos())) {
+      leaveTheRest();
+    }
+  }
+
+  /** Like {@link #finish}, but it waits again for as long as the reader gets on. */
+  void finishAfterReader(Duration patience) {
+    ending = true;
+    long unreadBytes;
+    do {
+      unreadBytes = pipe.unreadBytes();
+    } while (!await(patience.toNanos()) && pipe.unreadBytes() < unreadBytes);
+    leaveTheRest();
+  }
+
+  private void leaveTheRest() {
+    if (!settle() && pipe.hasReader()) {
       settleUpTo(Long.MAX_VALUE);
     }
   }

@@ -70,6 +70,13 @@ class PipesIT {
   }
 
   @Test
+  void andWhatASlowOneLeavesHoweverLongItWorked() {
+    String sub = "harrow sub ops --consumer slow";
+    ana.run(sub + " --count 9 | for each in 1 2 3 4 5; do read line; sleep 3; done");
+    assertThat(firstOf(sub)).isEqualTo("6");
+  }
+
+  @Test
   @OpenBug(id = "B1112", failsWith = "what nobody has read")
   void orOnlyLongAfterItsEnd() {
     String sub = "harrow sub ops --consumer idle";
