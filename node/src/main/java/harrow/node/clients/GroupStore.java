@@ -73,7 +73,21 @@ final class GroupStore {
     }
     kept.followBelonging();
     desk.jobs.tell(group, replica -> replica.onNeighbours(view, neighbours));
+    hungDisk.onView(view);
     hungDisk.onNeighbours(neighbours);
+  }
+
+  /** The piece is about to be handed to the store. */
+  void onPiece(long neighbour, byte[] piece) {
+    kept.followBelonging();
+    kept.reportMissed();
+    // A live copy needs no disk, so members must go on waiting for one that is on its way.
+    if (desk.isDiskOverdue()
+        && !kept.sends.haveLiveCopies()
+        && desk.openView(group) instanceof Event.View open) {
+      hungDisk.declineListing(GroupKept.nameOf(open.me()), neighbour, piece);
+      desk.wake();
+    }
   }
 
   void onClocks(long ofMembership) {

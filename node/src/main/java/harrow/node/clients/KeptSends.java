@@ -340,6 +340,11 @@ final class KeptSends {
     }
   }
 
+  /** Whether some that are saved have yet to have their outcomes. */
+  boolean haveLiveCopies() {
+    return !byToken.isEmpty();
+  }
+
   boolean isIdle() {
     return byToken.isEmpty() && uploaders.isEmpty();
   }

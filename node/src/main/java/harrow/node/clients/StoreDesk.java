@@ -295,8 +295,7 @@ final class StoreDesk implements Bulk.Listener {
   public void onPiece(String group, long neighbour, byte[] piece) {
     followRevocations();
     if (groups.get(group) instanceof GroupStore at) {
-      at.kept.followBelonging();
-      at.kept.reportMissed();
+      at.onPiece(neighbour, piece);
     }
     jobs.offer(group, piece.length, replica -> replica.onPiece(neighbour, piece));
   }

@@ -414,7 +414,6 @@ class StoreFleetTest {
   }
 
   @Test
-  @OpenBug(id = "B970", failsWith = "while its author's disk hangs")
   void aMemberWaitsForNoAuthorWhoseDiskHangsInMidView() {
     Client author = join(0, 1, 2).get(1);
     keep(author, "first", DAY_S);
@@ -427,5 +426,25 @@ class StoreFleetTest {
     disk(2).fault = Fault.NONE;
     pass(60);
     assertThat(followed(2)).as("while its author's disk hangs").contains("lasting");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void whatOnlyAHungAuthorHoldsFollowsOnceItsDiskAnswers(int rank) {
+    Client author = join(0, 1).get(rank);
+    keep(author, "first", DAY_S);
+    pass(3);
+    disk(1 - rank).fault = Fault.FULL;
+    keep(author, "brief", 1);
+    keep(author, "missed", DAY_S);
+    pass(20);
+    disk(1 - rank).fault = Fault.NONE;
+    keep(author, "last", DAY_S);
+    disk(rank).hangs = true;
+    pass(60);
+    assertThat(followed(1 - rank)).containsExactly("first", "last");
+    disk(rank).hangs = false;
+    pass(60);
+    assertThat(followed(1 - rank)).containsExactlyInAnyOrder("first", "last", "gap", "missed");
   }
 }

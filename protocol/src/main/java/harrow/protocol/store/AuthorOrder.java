@@ -41,8 +41,8 @@ final class AuthorOrder {
     boolean wasPresent;
     @Nullable Listing listing;
 
-    /** Whether an older build has answered, so that there will be no listing. */
-    boolean unlisted;
+    /** Up to this time its author, or an older build on the way, has said that it cannot list. */
+    long unlistedUpToUs;
 
     /** Whether nobody within reach has the predecessor. An order that is given is for good. */
     boolean awaitsReader;
@@ -221,10 +221,10 @@ final class AuthorOrder {
     return waits.containsKey(author);
   }
 
-  void onListing(String author, @Nullable Listing listing) {
+  void onListing(String author, Listing.Question asked, @Nullable Listing listing) {
     if (waits.get(author) instanceof Wait wait) {
       wait.listing = listing;
-      wait.unlisted = listing == null;
+      wait.unlistedUpToUs = listing == null ? asked.upToUs() : 0;
       wait.mayBeLeftOut =
           listing != null
               && listing.omittedAgeMs() != Listing.NONE_OMITTED
@@ -270,7 +270,7 @@ final class AuthorOrder {
         nowUs >= endUs
             || (reach.hasAllOf(author, wait.sinceView)
                 && !omissions.awaits(author)
-                && (present
+                && ((present && wait.unlistedUpToUs == 0)
                     || author.equals(self)
                     || (reach.isSteady() && !farHolders.mayHave(author))));
     boolean givesUp =
@@ -315,7 +315,7 @@ final class AuthorOrder {
    * @param hasAll whether this node has all that they have offered
    */
   private static boolean isNext(Wait wait, long lastUs, long timeUs, boolean hasAll) {
-    if (!wait.wasPresent || wait.unlisted || timeUs <= lastUs) {
+    if (!wait.wasPresent || timeUs <= wait.unlistedUpToUs || timeUs <= lastUs) {
       return hasAll;
     }
     return wait.listing instanceof Listing listing

@@ -3,14 +3,18 @@ package harrow.protocol.store;
 import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.station.Agenda.SECOND;
 
+import harrow.protocol.api.Bulk;
 import harrow.protocol.api.Neighbour;
+import harrow.protocol.wire.MalformedException;
+import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
 import java.util.Comparator;
 import java.util.List;
 
 /**
- * Tells a group's neighbours to exchange around this node while its disk hangs (X7). It runs on the
- * driving thread, since the store's own can then say nothing.
+ * Tells a group's neighbours to exchange around this node while its disk hangs (X7), and whoever
+ * asks for its listing that there is none (H6). It runs on the driving thread, since the store's
+ * own can then say nothing.
  */
 public final class HungDisk {
   private static final long REPEAT_US = 10 * SECOND;
@@ -21,6 +25,7 @@ public final class HungDisk {
   private final String group;
   private final Replicas.Outputs outputs;
   private List<Neighbour> neighbours = List.of();
+  private Bulk.View view = new Bulk.View(0, List.of());
   private long dueUs;
 
   public HungDisk(String group, Replicas.Outputs outputs) {
@@ -28,9 +33,40 @@ public final class HungDisk {
     this.outputs = outputs;
   }
 
+  public void onView(Bulk.View latest) {
+    view = latest;
+  }
+
   public void onNeighbours(List<Neighbour> latest) {
     neighbours = latest;
     dueUs = 0;
+  }
+
+  /** Answers the piece if it asks this device for its listing. It takes any bytes at all. */
+  public void declineListing(String self, long neighbour, byte[] piece) {
+    if (!Piece.isOf(Piece.Topic.POLL, piece)) {
+      return;
+    }
+    try {
+      PollMessage poll = PollMessage.read(new Reader(Piece.read(piece).bytes()));
+      if (poll.view() == view.id()
+          && poll.asks(self, view.members())
+          && poll.question() instanceof Listing.Question question
+          && !question.isOfAge()) {
+        byte[] answer = new Writer(Long.BYTES).id(poll.id()).toBytes();
+        outputs.send(
+            group, neighbour, Piece.Topic.ANSWER.code(), Piece.cut(Piece.Topic.ANSWER, 0, answer));
+        // An earlier build takes any answer for the end of the hang.
+        dueUs = 0;
+      }
+    } catch (MalformedException _) {
+      // The store counts it, once it has its turn.
+    }
+  }
+
+  /** Whether it is an answer without a listing, which is no sign of a disk that works. */
+  static boolean mayHaveSent(Piece piece) {
+    return piece.topic() == Piece.Topic.ANSWER && piece.bytes().length == Long.BYTES;
   }
 
   /** Returns when to look again. */

@@ -65,9 +65,9 @@ public final class Kept {
     }
 
     @Override
-    public void onListing(Digest id, @Nullable Listing listing) {
+    public void onListing(Digest id, Listing.Question asked, @Nullable Listing listing) {
       if (posts().feeds.find(id) instanceof Feed feed) {
-        posts().order.onListing(feed.author.name(), listing);
+        posts().order.onListing(feed.author.name(), asked, listing);
       }
     }
 

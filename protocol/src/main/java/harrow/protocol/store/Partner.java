@@ -196,7 +196,7 @@ final class Partner {
   }
 
   void onPiece(Piece piece) {
-    hungUntilUs = 0;
+    hungUntilUs = HungDisk.mayHaveSent(piece) ? hungUntilUs : 0;
     switch (piece.topic()) {
       case HUNG -> {
         hungAmong = new Reader(piece.bytes()).list(Offer.MAX_DETOURS, Contact::readName);

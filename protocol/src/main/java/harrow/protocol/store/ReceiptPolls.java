@@ -35,8 +35,6 @@ final class ReceiptPolls {
   /** Each costs a signature, so a neighbour's polls beyond this are dropped. */
   private static final int MAX_POLLS_A_SECOND = 200;
 
-  private static final int MAX_MEMBERS = 1 << 13;
-
   /** It stands where a receipt has the length of its device's name. */
   private static final int LISTING = 0;
 
@@ -46,8 +44,8 @@ final class ReceiptPolls {
   interface Client {
     void onReceipt(Digest feed, long askedSeq, Receipt receipt);
 
-    /** It is null if the author cannot read its disk, or an older build was on the way. */
-    void onListing(Digest feed, @Nullable Listing listing);
+    /** It is null if the author's disk fails or hangs, or an older build was on the way. */
+    void onListing(Digest feed, Listing.Question asked, @Nullable Listing listing);
 
     /** It is null if the disk cannot be read. */
     @Nullable Listing answer(Listing.Question question);
@@ -143,21 +141,17 @@ final class ReceiptPolls {
       unanswered.remove(seen.pollFirstEntry().getKey());
     }
     List<String> members = exchange.view().members();
+    var message =
+        new PollMessage(id, exchange.view().id(), poll.feed, poll.seq, places, poll.question);
     List<Partner> onward =
         exchange.partners().stream().filter(partner -> !partner.equals(poll.from)).toList();
     List<Partner> asked =
-        onward.stream()
-            .filter(partner -> isAsked(partner.neighbour.name(), members, places))
-            .toList();
-    Writer out = new Writer(64).id(id).id(exchange.view().id());
-    poll.feed.write(out);
-    out.number(poll.seq).blob(places.toByteArray());
+        onward.stream().filter(partner -> message.asks(partner.neighbour.name(), members)).toList();
     if (poll.question != null) {
-      poll.question.write(out);
       onward = poll.question.isOfAge() ? onward : towards(places, onward);
     }
     (asked.size() == places.cardinality() ? asked : onward)
-        .forEach(partner -> partner.send(Piece.Topic.POLL, 0, out.toBytes()));
+        .forEach(partner -> partner.send(Piece.Topic.POLL, 0, message.encode()));
   }
 
   /** Those whose echoes came from one of these members, or else all. */
@@ -170,34 +164,28 @@ final class ReceiptPolls {
     return known.isEmpty() ? all : known;
   }
 
-  private static boolean isAsked(String name, List<String> members, BitSet places) {
-    int place = members.indexOf(name);
-    return place >= 0 && places.get(place);
-  }
-
   void onPoll(Partner from, Reader in) {
-    long id = in.id();
-    long view = in.id();
-    Digest feed = Digest.read(in);
-    long seq = in.upTo(Spans.MAX_SEQ);
-    BitSet places = BitSet.valueOf(in.raw(in.upTo(MAX_MEMBERS / Byte.SIZE)));
+    PollMessage message = PollMessage.read(in);
+    long id = message.id();
+    BitSet places = message.places();
     long nowUs = records.nowUs();
     if (nowUs - countedSinceUs >= SECOND) {
       countedSinceUs = nowUs;
       counts.clear();
     }
-    if (view != exchange.view().id()
+    if (message.view() != exchange.view().id()
         || seen.containsKey(id)
         || counts.merge(from, 1, Integer::sum) > MAX_POLLS_A_SECOND) {
       return;
     }
-    Poll poll = new Poll(from, feed, seq, nowUs + PATIENCE_US, places.cardinality());
-    poll.question = in.remaining() > 0 ? Listing.Question.read(in) : null;
+    Poll poll =
+        new Poll(from, message.feed(), message.seq(), nowUs + PATIENCE_US, places.cardinality());
+    poll.question = message.question();
     List<String> members = exchange.view().members();
-    if (isAsked(me.name(), members, places)) {
+    if (message.asks(me.name(), members)) {
       places.clear(members.indexOf(me.name()));
       if (poll.question != null && poll.question.isOfAge()) {
-        long ageMs = client.ageMsOf(feed, seq);
+        long ageMs = client.ageMsOf(poll.feed, poll.seq);
         if (ageMs * MS > poll.question.afterUs()) {
           from.send(Piece.Topic.ANSWER, 0, new Writer(16).id(id).u8(AGE).number(ageMs).toBytes());
         }
@@ -222,7 +210,7 @@ final class ReceiptPolls {
         // An earlier build answers with a listing.
         client.onAge(poll.feed, poll.seq, in.skips(AGE) ? LiveRecord.readAgeMs(in) : 0);
       } else if (poll.from == null && poll.question != null) {
-        client.onListing(poll.feed, in.skips(LISTING) ? Listing.read(in) : null);
+        client.onListing(poll.feed, poll.question, in.skips(LISTING) ? Listing.read(in) : null);
       } else if (poll.from == null) {
         client.onReceipt(poll.feed, poll.seq, Receipt.read(in));
       } else {
