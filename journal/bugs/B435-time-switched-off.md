@@ -1,4 +1,4 @@
-# B435: time switched off (open)
+# B435: time switched off (open without a witness)
 
 **How it shows.** An order for an hour passes as fresh a day later, if its holder has been off. So does a value. A wait for a hung disk did the same, and now counts.
 
@@ -8,8 +8,14 @@
 
 **Why no holder can mend it.** Take two histories. In one, a node sends, is off for a day, and boots. In the other its clock is a day slow; it sends, reboots at once, and has its clock set. Its disk, its uptime and its wall clock end the same, and so does all that it says to others. The first asks for an expiry, and the second forbids one.
 
-Two kinds of witness could tell some such cases apart, and neither is used. A holder that stayed on knows that the message has expired, but on its unsigned word one stolen member could delete any message everywhere. A member that had seen the author's uptime could date what was signed in that boot, but a paused virtual machine would then expire its messages early.
+**Fix, where a holder stayed on.** That one knows that the message has expired. On its unsigned word alone, one stolen member could delete any message everywhere. So it takes both signs: the word, and the node's own wall clock (`TimeOff`). Values had such a witness already, since an expired copy beats the others.
 
-**Test.** `ExpiryTest.aClockThatIsSetRightAtARebootAgesNothing` and `aWaitForTheDiskCounts`. `OpenStoreBugsTest` has the message and the value, which are expected to fail.
+The word is the very numbers. The highest one, which was passed on already, would not do: a brief message would condemn a lasting one before it, at any node whose clock had been set. Recipients save the word and pass it on, so a device that only ever had the gap takes no stale copy either.
+
+*Cost:* about 6 bytes in a reply for each feed of which something has expired. After a reboot a node asks to hear of every feed that it holds.
+
+**Still open** until the word comes, which is never if all holders were off. A copy that is only part of the way through its life is not aged either. A member that had seen this node's clock before the reboot could measure the time off against its own uptime. That was not built: it needs the same two nodes to meet on both sides of the reboot, and every row to be written again.
+
+**Test.** `ExpiryTest.aClockThatIsSetRightAtARebootAgesNothing` and `aWaitForTheDiskCounts`, and for the witness `timeSwitchedOffCountsOnceAMemberHasSeenTheMessageExpire` and the three after it. `OpenStoreBugsTest` has the message and the value, which are expected to fail.
 
 **Found by.** A model that read the documents against the promises. The `b2-store` tester, a model, found the loss.

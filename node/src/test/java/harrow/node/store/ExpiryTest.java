@@ -43,6 +43,75 @@ class ExpiryTest extends KeptCamp {
   }
 
   @Test
+  void timeSwitchedOffCountsOnceAMemberHasSeenTheMessageExpire() {
+    send(ana, "lasting", 48 * HOUR_S, "");
+    sendMany(ana, "order", 600);
+    send(ana, "brief", 20, "");
+    camp.link(ana, bo);
+    camp.settle();
+    skip(20);
+    switchOffForADay(bo);
+    camp.link(ana, bo);
+    camp.settle();
+    assertThat(held(bo)).containsExactly("lasting");
+
+    camp.link(bo, cy);
+    camp.settle();
+    assertThat(told(cy)).containsExactlyInAnyOrder("lasting", "gap [ana]");
+  }
+
+  @Test
+  void aDeviceThatHasOnlyHeardOfTheExpiryTakesNoStaleCopyAndTellsItsHolder() {
+    deliver(ana, send(ana, "order"), bo);
+    switchOffForADay(bo);
+    camp.link(ana, cy);
+    camp.settle();
+    ana.kill();
+    cy.reboot();
+    meet(List.of(bo, cy), List.of());
+    camp.link(bo, cy);
+    for (int step = 0; step < 100; step++) {
+      camp.runFor(camp.stepUs);
+      assertThat(held(cy)).isEmpty();
+    }
+    assertThat(held(bo)).isEmpty();
+  }
+
+  @Test
+  void aClockThatIsSetOnlyAfterTheMeetingCountsToo() {
+    deliver(ana, send(ana, "order"), bo);
+    bo.wallErrorUs = -24L * HOUR_S * SECOND;
+    switchOffForADay(bo);
+    camp.link(ana, bo);
+    camp.settle();
+    assertThat(held(bo)).as("on a member's word alone").containsExactly("order");
+    bo.wallErrorUs = 0;
+    skip(600);
+    assertThat(held(bo)).isEmpty();
+  }
+
+  @Test
+  void aClockThatIsSetRightAgesNothingThatOnlyPrecedesAnExpiredMessage() {
+    deliver(ana, send(ana, "order"), bo);
+    deliver(ana, send(ana, "brief", 5, ""), bo);
+    bo.kill();
+    skip(10);
+    bo.wallErrorUs = Camp.YEAR_US;
+    bo.reboot();
+    meet(List.of(ana, bo, cy), List.of());
+    camp.link(ana, bo, cy);
+    camp.settle();
+    assertThat(List.of(held(bo), held(cy))).containsOnly(List.of("order"));
+  }
+
+  private void switchOffForADay(Node node) {
+    node.kill();
+    skip(24 * HOUR_S);
+    node.reboot();
+    meet(List.of(ana, bo, cy), List.of());
+  }
+
+  @Test
   void aWaitForTheDiskCounts() {
     var live = send(ana, "order");
     var job =

@@ -26,6 +26,9 @@ final class Feed {
 
   private static final int RECOUNTED = 2;
 
+  /** Overflow forgets the lowest, whose copies then last for as long as their holders count. */
+  private static final int MAX_GONE_RANGES = 32;
+
   final FeedHeader header;
   final Credential author;
   final Digest id;
@@ -62,6 +65,12 @@ final class Feed {
    * The highest number that has expired here, or that a neighbour says has. It only raises gaps.
    */
   long expiredSeq;
+
+  /** The very numbers that have expired, here or by a neighbour's word. See {@link TimeOff}. */
+  Spans gone = new Spans();
+
+  /** Whether the wall clock takes its messages for older than this node has counted. */
+  boolean mayBeStale;
 
   /** Gaps have been raised for what was lacking up to this number. */
   long mournedSeq;
@@ -172,6 +181,16 @@ final class Feed {
     return Math.max(mournedSeq + 1, extent.ownFromSeq);
   }
 
+  /** Returns whether {@link #gone} has gained any. */
+  boolean onGone(Spans numbers) {
+    Spans before = gone.copy();
+    gone.addAll(numbers);
+    gone = gone.highest(MAX_GONE_RANGES);
+    Spans news = gone.copy();
+    news.removeAll(before);
+    return !news.isEmpty();
+  }
+
   void onLost(long arrival, boolean unread) {
     lostArrival = Math.max(lostArrival, arrival);
     lostUnreadArrival = unread ? Math.max(lostUnreadArrival, arrival) : lostUnreadArrival;
@@ -223,6 +242,7 @@ final class Feed {
     extent.write(out, epochUs);
     out.flag(isProvisional).id(0).flag(mayFollowLost).number(lostFileArrival);
     replaced.write(out);
+    gone.write(out);
     return out.toBytes();
   }
 
@@ -255,6 +275,7 @@ final class Feed {
       feed.lostFileArrival = in.number();
     }
     feed.replaced.read(in);
+    feed.gone = in.remaining() > 0 ? Spans.readAll(in) : feed.gone;
     return feed;
   }
 }

@@ -138,6 +138,16 @@ final class FeedIntake {
     }
   }
 
+  Effect onGone(Reader in) {
+    Posts posts = kept.posts();
+    return current != null
+            && posts.feeds.find(current) instanceof Feed feed
+            && posts.mayHold(feed)
+            && posts.timeOff.onExpired(feed, Spans.read(in))
+        ? Effect.GAIN
+        : Effect.NONE;
+  }
+
   /** A message that {@code continues} the last one is written as its difference from it. */
   Effect onPost(Query.Follow query, Reader in, boolean continues) {
     Posts posts = kept.posts();
@@ -170,8 +180,10 @@ final class FeedIntake {
     Effect effect = wasAsked ? Effect.PROGRESS : Effect.NONE;
     long longestUs = 0;
     for (Unproved each : run) {
+      boolean isGone = feed.gone.contains(each.post.seq());
       // Each must last as long as those that it proves.
-      longestUs = Math.max(longestUs, each.leftUs);
+      longestUs =
+          Math.max(longestUs, isGone ? posts.timeOff.leftUs(each.post, each.leftUs) : each.leftUs);
       if (!feed.had.contains(each.post.seq())) {
         effect = posts.merge(feed, each.post, longestUs, true, true) ? Effect.GAIN : refuse(feed);
       }

@@ -112,6 +112,11 @@ final class FeedReply {
       replaced.write(state);
     }
     reply.part(state);
+    if (entitled && !feed.gone.isEmpty()) {
+      Writer gone = new Writer(8).u8(Reply.GONE);
+      feed.gone.write(gone);
+      reply.part(gone);
+    }
 
     feed.mayFollowLost |= feed.beganAlone && theirs == null && posts.mayLackOwn();
     if (feed.mayFollowLost && !lacking.isEmpty()) {

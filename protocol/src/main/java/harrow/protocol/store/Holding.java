@@ -28,7 +28,10 @@ record Holding(Digest feed, Spans unwanted, long expiredSeq, boolean dormant) {
     }
     unwanted.add(1, fromSeq - 1);
     return new Holding(
-        feed.id, unwanted, feed.expiredSeq, feed.isDormant(nowUs) || feed.isProvisional);
+        feed.id,
+        unwanted,
+        feed.expiredSeq,
+        feed.isDormant(nowUs) || feed.isProvisional || feed.mayBeStale);
   }
 
   /** Where the next window begins, or 0 if this is the last. */

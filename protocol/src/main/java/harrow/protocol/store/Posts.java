@@ -6,6 +6,7 @@ import harrow.crypto.Credential;
 import harrow.protocol.api.Belonging;
 import harrow.protocol.kept.Attachment;
 import harrow.protocol.kept.Post;
+import harrow.protocol.kept.Spans;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,6 +39,7 @@ final class Posts {
   final Provisional provisional;
   final Amendments amendments;
   final Omissions omissions;
+  final TimeOff timeOff;
   private final Replicas.Context context;
   private final Reach reach;
 
@@ -64,6 +66,7 @@ final class Posts {
         new Feeds(records, new Entitlement(records, belonging, reach.outsiders), context.limits());
     arrivals = new Arrivals(records.shelf);
     keys = new Keys(records);
+    timeOff = new TimeOff(this);
     farHolders = new FarHolders(this, reach);
     amendments = new Amendments(context, this);
     omissions = new Omissions(context.identity().name(), this, reach);
@@ -167,13 +170,17 @@ final class Posts {
       long untilUs = Math.min(held.row().dueUs(), sinceUs + held.post().body().keepS() * SECOND);
       boolean isOver = untilUs < records.nowUs() + SECOND;
       untilUs = isOver ? Math.max(untilUs, records.nowUs()) + AuthorOrder.READING_US : untilUs;
-      rows.rewrite(
-          feed.key(),
-          seq,
+      expireAt(
+          held.row(),
           untilUs,
           isOver ? HeldPost.asOverdue(held.row().bytes()) : held.row().bytes());
-      dueUs = Math.min(dueUs, untilUs);
     }
+  }
+
+  /** Gives a row another expiry, and those bytes. */
+  void expireAt(PostStorage.Row row, long untilUs, byte[] bytes) {
+    rows.rewrite(row.feed(), row.seq(), untilUs, bytes);
+    dueUs = Math.min(dueUs, untilUs);
   }
 
   /** Puts another copy of a message in its place. */
@@ -363,6 +370,7 @@ final class Posts {
     long nextUs = Math.min(omissions.advance(), order.advance());
     nextUs = Math.min(nextUs, farHolders.takeDueUs());
     nextUs = feeds.notes.sweep() ? nowUs : nextUs;
+    nextUs = timeOff.advance() ? nowUs : nextUs;
     dueUs = Math.min(dueUs, order.takeDueUs());
     if (nowUs >= Math.max(dueUs, sweepUs)) {
       expire(nowUs);
@@ -423,6 +431,9 @@ final class Posts {
   void onLost(Feed feed, PostStorage.Row row) {
     feed.onLost(row.arrival(), row.unread() && row.arrival() > arrivals.read());
     feed.replaced.onExpired(row.seq());
+    Spans number = new Spans();
+    number.add(row.seq());
+    var _ = feed.onGone(number);
     var _ = noteExpired(feed, row.seq());
   }
 

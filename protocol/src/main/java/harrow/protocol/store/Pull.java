@@ -274,6 +274,7 @@ final class Pull {
       case Reply.POST -> note(intake.onPost(asFollow(query), in, false));
       case Reply.NEXT_POST -> note(intake.onPost(asFollow(query), in, true));
       case Reply.CAVEATS -> intake.onCaveats(in);
+      case Reply.GONE -> note(intake.onGone(in));
       case Reply.UNSETTLED -> wasUnsettled = true;
       case Reply.DONE -> onDone(query, in.number());
       // A later build may add parts.

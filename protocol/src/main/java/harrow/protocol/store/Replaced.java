@@ -86,7 +86,7 @@ final class Replaced {
     }
   }
 
-  /** It comes last, since a note of an earlier build ends before it. */
+  /** A note of an earlier build ends before it. */
   void read(Reader in) {
     if (canBeAny() && in.remaining() > 0) {
       expired.addAll(Spans.readAll(in));

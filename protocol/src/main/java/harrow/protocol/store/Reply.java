@@ -45,6 +45,9 @@ final class Reply {
   /** Tells a device outside the view that this reply may lack earlier messages of an author. */
   static final int UNSETTLED = 9;
 
+  /** It follows {@link #FEED}, with {@link Feed#gone}. */
+  static final int GONE = 10;
+
   /** A kept message's time left is rounded up to this. */
   static final long LIFE_STEP_US = 100 * MS;
 
