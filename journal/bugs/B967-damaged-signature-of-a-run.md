@@ -1,11 +1,22 @@
-# B967: a damaged message keeps those before it from being passed on (open)
+# B967: a damaged message kept those before it from being passed on
 
 **How it showed.** The only holder of some messages had one damaged record. It told its own clients the others, but gave nobody those just before it.
 
 **Cause.** Up to 8 KiB of fetched messages share the last one's signature (H4), which was in that record.
 
-**Fix.** None. Nobody may take a message without its proof. A signature for each would add 64 bytes and a check to every fetched message, and two copies on the disk were not built. Any other holder mends it.
+**Fix.** A parity note for each 64 numbers of a feed, over the messages that prove another. A reply makes the damaged one again from that, without a write, and the holder fetches it back like any other.
 
-**Test.** `KeptDiskTest.aDamagedMessageTakesNoOthersWithIt`, which is expected to fail.
+| option | verdict |
+| --- | --- |
+| A signature for each | 64 bytes and a check for every fetched message, on the thinnest links. |
+| A second copy of the signature | Useless. It signs a hash of the whole message, and every message in between is a link of the chain. |
+| A second copy of each message | Twice the disk, and the copy would mostly share its page. |
+| **Parity** | Chosen. One message's size in 64, and nothing for messages that came live. |
+
+*Cost:* a block is read again in each transaction that adds or expires one of its unsigned messages.
+
+**Still open** for two damaged records in one block, and for what an earlier build fetched. Any other holder mends those.
+
+**Test.** `KeptDiskTest.aDamagedMessageTakesNoOthersWithIt` and `ParityTest`, whose `norDoTheyTakeEarlierOnesWithThem` is expected to fail.
 
 **Found by.** The store's hunt, seed 5106.

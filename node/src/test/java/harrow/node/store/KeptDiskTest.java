@@ -15,7 +15,6 @@ import harrow.protocol.kept.MessageId;
 import harrow.protocol.store.Limits;
 import harrow.protocol.store.PostWriter;
 import harrow.protocol.store.RecentlyLive;
-import harrow.testing.OpenBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
@@ -325,7 +324,7 @@ class KeptDiskTest extends KeptCamp {
     camp.link(ana, bo);
     camp.settle();
     bo.kill();
-    execute(bo, "UPDATE posts SET sealed = zeroblob(length(sealed)) WHERE seq = 3");
+    execute(bo, "UPDATE posts SET sealed = zeroblob(length(sealed)) WHERE seq >= 2");
     restart(bo);
     camp.link(bo, cy);
     camp.runFor(20 * SECOND);
@@ -354,7 +353,6 @@ class KeptDiskTest extends KeptCamp {
   }
 
   @Test
-  @OpenBug(id = "B967", failsWith = "the sound ones")
   void aDamagedMessageTakesNoOthersWithIt() throws Exception {
     List<String> orders = sendMany(ana, "order", 3);
     camp.link(ana, bo);
@@ -366,6 +364,6 @@ class KeptDiskTest extends KeptCamp {
     camp.link(bo, cy);
     camp.settle();
 
-    assertThat(held(cy)).as("the sound ones").isEqualTo(orders.subList(0, 2));
+    assertThat(held(cy)).isEqualTo(orders);
   }
 }

@@ -132,29 +132,55 @@ final class FeedReply {
       if (reply.isFull()) {
         return false;
       }
-      // A message without a signature needs those after it, even if the asker has them.
-      posts.rows.inFeed(
-          feed.key(),
-          from,
-          Long.MAX_VALUE,
-          row -> {
-            boolean wanted =
-                (row.seq() < to && !reply.isFull())
-                    || (pending != null
-                        && !pending.post().isSigned()
-                        && row.seq() == pending.post().seq() + 1);
-            if (wanted) {
-              HeldPost held = HeldPost.of(feed, row);
-              boolean isOver = held.leftUs(nowUs) == 0;
-              feed.withheldSeq = Math.max(feed.withheldSeq, isOver ? row.seq() : 0);
-              flush(isOver ? null : held);
-            }
-            return wanted;
-          });
-      flush(null);
+      give(feed, from, to);
       from = lacking.nextPresent(to);
     }
     return lacking.isEmpty() || !reply.isFull();
+  }
+
+  private void give(Feed feed, long from, long to) {
+    long next = from;
+    do {
+      next = giveRows(feed, next, to);
+      if (unproved() instanceof HeldPost last) {
+        HeldPost proof = posts.parity.after(last);
+        flush(proof);
+        next = proof == null ? next : proof.post().seq() + 1;
+      }
+    } while (unproved() != null || (next < to && !reply.isFull()));
+    flush(null);
+  }
+
+  /**
+   * It also stops where a proof is lacking. Returns the number of the first row that it has left.
+   */
+  private long giveRows(Feed feed, long from, long to) {
+    long[] left = {Long.MAX_VALUE};
+    posts.rows.inFeed(
+        feed.key(),
+        from,
+        Long.MAX_VALUE,
+        row -> {
+          // A message without a signature needs those after it, even if the asker has them.
+          boolean wanted =
+              unproved() instanceof HeldPost last
+                  ? row.seq() == last.post().seq() + 1
+                  : row.seq() < to && !reply.isFull();
+          if (wanted) {
+            HeldPost held = HeldPost.of(feed, row);
+            boolean isOver = held.leftUs(nowUs) == 0;
+            feed.withheldSeq = Math.max(feed.withheldSeq, isOver ? row.seq() : 0);
+            flush(isOver ? null : held);
+          } else {
+            left[0] = row.seq();
+          }
+          return wanted;
+        });
+    return left[0];
+  }
+
+  private @Nullable HeldPost unproved() {
+    return pending == null || pending.post().isSigned() ? null : pending;
   }
 
   private void introduce(Feed feed) {

@@ -266,6 +266,7 @@ public final class Kept {
         exchange.announce();
       }
       live.beforeCommit();
+      loaded.posts.parity.save();
       changed |= loaded.posts.feeds.save();
       changed |= loaded.posts.arrivals.save();
       changed |= loaded.receipts.save();

@@ -18,6 +18,7 @@ public final class NoteKinds {
   static final int SUCCESSOR = 17;
   static final int PROVISIONAL = 18;
   static final int LOSS = 19;
+  static final int PARITY = 20;
 
   // What readers have had.
   static final int CONSUMER = 10;

@@ -40,6 +40,7 @@ final class Posts {
   final Amendments amendments;
   final Omissions omissions;
   final TimeOff timeOff;
+  final Parity parity;
   private final Replicas.Context context;
   private final Reach reach;
 
@@ -66,6 +67,7 @@ final class Posts {
         new Feeds(records, new Entitlement(records, belonging, reach.outsiders), context.limits());
     arrivals = new Arrivals(records.shelf);
     keys = new Keys(records);
+    parity = new Parity(records.shelf);
     timeOff = new TimeOff(this);
     farHolders = new FarHolders(this, reach);
     amendments = new Amendments(context, this);
@@ -226,6 +228,7 @@ final class Posts {
         author,
         key);
     feeds.count(feed, post.seq(), bytes.length, 1);
+    parity.onChanged(feed, post);
     dueUs = Math.min(dueUs, itsDueUs);
   }
 
@@ -356,6 +359,7 @@ final class Posts {
       arrivals.holes.add(row.feed(), row.seq(), row.arrival());
       if (feeds.find(row.feed()) instanceof Feed feed) {
         feed.had.remove(row.seq());
+        parity.onChanged(feed, row.seq());
         feed.unshared.remove(row.seq());
         feeds.count(feed, row.seq(), row.bytes(), -1);
       }
@@ -407,9 +411,13 @@ final class Posts {
         });
     for (PostStorage.Row row : due) {
       remove(row);
-      if (feeds.find(row.feed()) instanceof Feed feed && !feed.isFile()) {
-        onLost(feed, row);
-        afterExpiry(feed, HeldPost.of(feed, row).post());
+      if (feeds.find(row.feed()) instanceof Feed feed) {
+        Post post = HeldPost.of(feed, row).post();
+        parity.onChanged(feed, post);
+        if (!feed.isFile()) {
+          onLost(feed, row);
+          afterExpiry(feed, post);
+        }
       }
     }
   }

@@ -1,0 +1,155 @@
+package harrow.protocol.store;
+
+import static harrow.protocol.station.Agenda.SECOND;
+
+import harrow.protocol.kept.Digest;
+import harrow.protocol.kept.Post;
+import harrow.protocol.wire.MalformedException;
+import harrow.protocol.wire.Reader;
+import harrow.protocol.wire.Writer;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a damaged record from taking the proof of others with it (H4). A message without a
+ * signature is proved by the next. For each block of numbers a note has the exclusive or of those
+ * that prove another, as in RAID 4, from which any one of them can be had again.
+ */
+final class Parity {
+  private static final int BLOCK = Long.SIZE;
+
+  /** Feeds' keys are random, so their blocks' ids do not meet. */
+  private record Block(Feed feed, long firstSeq) {
+    static Block of(Feed feed, long seq) {
+      return new Block(feed, seq - seq % BLOCK);
+    }
+
+    long id() {
+      return feed.key() + firstSeq / BLOCK;
+    }
+  }
+
+  private final GroupStorage shelf;
+  private final Set<Block> outdated = new LinkedHashSet<>();
+
+  Parity(GroupStorage shelf) {
+    this.shelf = shelf;
+  }
+
+  /** That message has been stored, or has expired. */
+  void onChanged(Feed feed, Post post) {
+    if (!post.isSigned()) {
+      onChanged(feed, post.seq());
+    }
+  }
+
+  void onChanged(Feed feed, long seq) {
+    outdated.add(Block.of(feed, seq + 1));
+  }
+
+  void save() {
+    outdated.forEach(this::save);
+    outdated.clear();
+  }
+
+  private void save(Block block) {
+    Map<Long, Post> posts = read(block);
+    long places = 0;
+    byte[] sum = {};
+    for (long seq = block.firstSeq; seq < block.firstSeq + BLOCK; seq++) {
+      if (posts.get(seq) instanceof Post post
+          && posts.get(seq - 1) instanceof Post before
+          && !before.isSigned()) {
+        places |= 1L << (seq - block.firstSeq);
+        sum = plus(sum, block.feed, post);
+      }
+    }
+    if (places == 0) {
+      shelf.removeNote(NoteKinds.PARITY, block.id());
+    } else {
+      shelf.putNote(
+          NoteKinds.PARITY,
+          block.id(),
+          new Writer(Long.BYTES + sum.length).id(places).raw(sum).toBytes());
+    }
+  }
+
+  /** The message that proves that one, if its own record is damaged and no other in its block. */
+  @Nullable HeldPost after(HeldPost held) {
+    Feed feed = held.feed();
+    long seq = held.post().seq() + 1;
+    if (!(read(Block.of(feed, seq)).get(seq) instanceof Post post)) {
+      return null;
+    }
+    // Its expiry is lost too. Those of one run last equally long from their sending.
+    long dueUs =
+        held.row().dueUs()
+            + Math.clamp(post.sentUs() - held.post().sentUs(), 0, post.body().keepS() * SECOND);
+    byte[] bytes = HeldPost.encode(feed, post, held.receivedUs(), true);
+    return HeldPost.of(
+        feed,
+        new PostStorage.Row(
+            feed.key(), seq, post.timeUs(), dueUs, PostStorage.UNLISTED, false, bytes));
+  }
+
+  /** The block's messages and one on either side, with any that its note makes up for. */
+  private Map<Long, Post> read(Block block) {
+    Map<Long, Post> posts = new HashMap<>();
+    shelf
+        .posts()
+        .inFeed(
+            block.feed.key(),
+            block.firstSeq - 1,
+            block.firstSeq + BLOCK + 1,
+            row -> posts.put(row.seq(), HeldPost.of(block.feed, row).post()) == null);
+    if (shelf.note(NoteKinds.PARITY, block.id()) instanceof byte[] note
+        && recover(block, new Reader(note), posts) instanceof Post lost) {
+      posts.put(lost.seq(), lost);
+    }
+    return posts;
+  }
+
+  private static @Nullable Post recover(Block block, Reader note, Map<Long, Post> posts) {
+    Feed feed = block.feed;
+    List<Long> numbers =
+        BitSet.valueOf(new long[] {note.id()}).stream()
+            .mapToObj(place -> block.firstSeq + place)
+            .toList();
+    if (numbers.stream().filter(seq -> !posts.containsKey(seq)).count() != 1) {
+      return null;
+    }
+    byte[] sum = note.raw(note.remaining());
+    for (long seq : numbers) {
+      sum = posts.get(seq) instanceof Post post ? plus(sum, feed, post) : sum;
+    }
+    // A message that was fetched a second time may have gained or lost its signature since the sum.
+    try {
+      Post lost = Post.read(new Reader(sum), feed.header, Digest.NONE);
+      boolean isProved =
+          lost.isSigned()
+              ? lost.isSignedBy(feed.author, feed.id)
+              : posts.get(lost.seq() + 1) instanceof Post next
+                  && next.link().equals(lost.linkForNext(feed.id));
+      return isProved ? lost : null;
+    } catch (MalformedException _) {
+      return null;
+    }
+  }
+
+  private static byte[] plus(byte[] sum, Feed feed, Post post) {
+    Writer out = new Writer(128 + post.body().payload().bytes().length);
+    post.write(out, feed.header);
+    byte[] bytes = out.toBytes();
+    byte[] result = Arrays.copyOf(sum, Math.max(sum.length, bytes.length));
+    for (int i = 0; i < bytes.length; i++) {
+      result[i] ^= bytes[i];
+    }
+    return result;
+  }
+}
