@@ -131,6 +131,28 @@ class LeftOutTest {
     assertThat(toldTo(reader)).containsExactly("go", "cancel");
   }
 
+  /** The witness's word is still on its way 10 s after dan has met the author. */
+  @Test
+  void andForAWitnessThatComesBackMeanwhile() {
+    Client reader = arrive();
+    keep("go");
+    net.cutOff.add(net.ana);
+    net.cutOff.remove(cy);
+    dan.protocol().seek(net.nowUs, Address.v4(0x0a000004, 7400));
+    author.awaitMembers(2);
+    keep("cancel");
+    pass(5);
+    disks.get("ana").hangs = true;
+    net.cutOff.clear();
+    long healedUs = net.nowUs;
+    author.awaitMembers(3);
+    net.runFor(healedUs + 6 * SECOND - net.nowUs);
+    disks.get("ana").hangs = false;
+    pass(25);
+
+    assertThat(toldTo(reader)).containsExactly("go", "cancel");
+  }
+
   @Test
   void aVehicleCanCarryBothTheWordAndTheMessage() {
     Client reader = arrive();

@@ -6,9 +6,12 @@ import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.protocol.api.Seniority;
 import harrow.protocol.kept.Addendum;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 
 /**
  * Raises a gap for kept messages that may have been sent while this device belonged, and that no
@@ -18,12 +21,20 @@ final class Omissions {
   /** Once every member has given what it held, an addendum mostly comes within this. */
   private static final long PATIENCE_US = 10 * SECOND;
 
+  /** The wait for one feed's addendum. */
+  private static final class Wait {
+    /** The recipients that have been given their time. None gets it twice, so the wait ends. */
+    final Set<String> witnesses = new HashSet<>();
+
+    long endUs = NEVER;
+  }
+
   private final String self;
   private final Posts posts;
   private final Reach reach;
 
-  /** The feeds that have yet to be judged, and when the wait for their addenda ends. */
-  private final Map<Feed, Long> open = new LinkedHashMap<>();
+  /** The feeds that have yet to be judged. */
+  private final Map<Feed, Wait> open = new LinkedHashMap<>();
 
   Omissions(String self, Posts posts, Reach reach) {
     this.self = self;
@@ -34,7 +45,7 @@ final class Omissions {
 
   void onNews(Feed feed) {
     if (feed.extent.lastSeq > feed.extent.judgedSeq && !feed.isFile() && !posts.isListed(feed)) {
-      open.putIfAbsent(feed, NEVER);
+      open.putIfAbsent(feed, new Wait());
     }
   }
 
@@ -43,7 +54,7 @@ final class Omissions {
     if (feed.extent.lastSeq == 0 && !feed.isFile() && !posts.isListed(feed)) {
       feed.extent.lastSentUs =
           posts.records.nowUs() - Math.max(0, posts.records.wallUs() - feed.header.baseUs());
-      open.putIfAbsent(feed, NEVER);
+      open.putIfAbsent(feed, new Wait());
     }
   }
 
@@ -98,15 +109,29 @@ final class Omissions {
     }
     long nowUs = posts.records.nowUs();
     for (Feed feed : List.copyOf(open.keySet())) {
-      long endUs = open.getOrDefault(feed, NEVER);
-      if (nowUs >= endUs || !(isMissed(feed) || isComing(feed))) {
+      Wait wait = Objects.requireNonNull(open.get(feed));
+      if (nowUs >= wait.endUs && !wait.witnesses.containsAll(recipientsInView(feed))) {
+        wait.endUs = NEVER;
+      }
+      if (nowUs >= wait.endUs || !(isMissed(feed) || isComing(feed))) {
         judge(feed);
-      } else if (endUs == NEVER && reach.hasGathered(reach.view())) {
-        open.put(feed, nowUs + PATIENCE_US);
+      } else if (wait.endUs == NEVER && reach.hasGathered(reach.view())) {
+        wait.endUs = nowUs + PATIENCE_US;
+        wait.witnesses.addAll(recipientsInView(feed));
         askAge(feed);
       }
     }
-    return open.values().stream().min(Long::compare).orElse(NEVER);
+    return open.values().stream().mapToLong(each -> each.endUs).min().orElse(NEVER);
+  }
+
+  /** They include its author. No other member can bring an addendum about. */
+  private List<String> recipientsInView(Feed feed) {
+    Entitlement entitlement = posts.feeds.entitlement;
+    return entitlement.belonging().present().entrySet().stream()
+        .filter(it ->
+            entitlement.lists(feed.header.recipients(), it.getKey(), it.getValue().generation()))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   private void judge(Feed feed) {
