@@ -2,14 +2,14 @@
 
 **The problem.** A judge of recorded runs, written by a model against 7f75c2a6, objected to three kinds of answer. They were first put down to its old rules. That was a wrong guess: each had a fault behind it, [B990](bugs/B990-visitor-gets-a-rejoin-gap.md), [B991](bugs/B991-old-list-is-called-complete.md) and [B992](bugs/B992-gap-for-a-quick-return.md).
 
-These are the cases in which no node could meet that judge and stay right. `outside` has a rule for each.
+In these cases Harrow does not meet that judge. `outside` has a rule for each.
 
-| the judge asks | why it cannot be | the rule in `outside` |
+| the judge asks | why not | the rule in `outside` |
 | --- | --- | --- |
 | No gap names a member whose leave was confirmed. | A root can leave with more messages than its uplink carries in the 5 s of a leave. The same judge then demands a gap (B470). And a listener that was paused can install a view before the leaver's word reaches it, when all that it knows is that the leaver is out of touch. | `calm_causes_no_gap` |
 | A join without a position never gets a `rejoin` gap. | A program that reconnects in that way would miss messages in silence (B482). | `bare_returns_are_told` |
-| A complete list has every device that a member of the view met over a second ago. | A cut is suspected only at its own edge of the tree, and members above that edge hear of it at the verdict. | `missing_is_remembered` |
-| A gap comes for whatever a device that belongs says elsewhere. | One that left politely and talks apart looks the same as one that is silent, and the same judge forbids a gap for that. It is named as missing, and the gap comes with its return. | `missing_is_remembered` |
+| A complete list has every device that a member of the view met over a second ago. | A cut is suspected only at its own edge of the tree, and members above that edge hear of it at the verdict. Telling them sooner would shorten that time and not end it. It is among [the limits](../docs/limits.md). | `missing_is_remembered` |
+| A gap comes for whatever a device that belongs says elsewhere. | One that left politely and talks apart looks the same as one that is silent, and the same judge forbids a gap for that. It is named as missing, and the gap comes with its return. If it resigns instead, neither holds, and that is a defect: [B1231](bugs/B1231-talk-apart-and-resign.md). | `missing_is_remembered` |
 
 In 600 simulated runs of overlapping leaves, joins and pauses, 21 of 4,046 confirmed leaves were told as gaps. All but one had a pause. In that one, three of four members left within 0.6 s.
 A root that left amid steady talk, over 256 kbit/s with 2% loss, had a message more than the rest in 1 run of 60. It could stop numbering a round trip earlier, but every leave would then leave a round trip's sends `unknown`. That was not built.

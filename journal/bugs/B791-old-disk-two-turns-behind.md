@@ -1,4 +1,4 @@
-# B791: an old disk cannot order its leave against a join that followed another leave (open)
+# B791: an old disk cannot order its leave against a join that followed another leave (open, but for a backup's leave)
 
 **Found by** the model that mended B492 and B695, by reading.
 
@@ -6,8 +6,11 @@
 
 **Cause.** A join shows only the last leave before it (G8). In both cases the node starts with a leave, and is shown a join with another tag.
 
-**Why it is open.** Outbidding such a join is the first error, and yielding is the second. A tag for every earlier leave does not fit a serial number's 27 bits, and earlier builds refuse a longer registration.
+**Fix, for the first case.** The register now knows a copy by its time of birth ([B1232](B1232-backup-vouches-for-silence.md)), and a copy's leave stands by its number alone. That was the worse case, since nobody missed the device or kept anything for it.
+*Cost:* a leave from an old or emptied disk can lose to a join that the disk had lost, if the disk is copied before it has met a member that holds that join. The device is then named as missing until it leaves again.
+
+**Why the rest is open.** A snapshot has the same time of birth. For that, and for the second case, outbidding such a join is the first error, and yielding is the second. A tag for every earlier leave does not fit a serial number's 27 bits, and earlier builds refuse a longer registration.
 A member could say for how long it has known the join (G15). That would settle only the second case, and only within one boot, so it was not built.
 Since B695 the first error also applies to a noted leave, if that came from an empty disk.
 
-**Test.** `OutlastingTest.aDiskThatIsPutBackDoesNotRepeatTheFirstOfTwoLeaves` and `soDoesOneFromADiskThatHasLostALeaveAndAJoin`, which are expected to fail.
+**Test.** `OutlastingTest.norDoesOneThatIsKnownForACopy` and `aCopyStillSpreadsALeaveThatNoJoinHasFollowed`. For what is open, `aDiskThatIsPutBackDoesNotRepeatTheFirstOfTwoLeaves` and `soDoesOneFromADiskThatHasLostALeaveAndAJoin`, which are expected to fail.

@@ -1,5 +1,6 @@
 package harrow.node.state;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -15,6 +16,8 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
@@ -46,6 +49,9 @@ final class RecordLog implements Closeable {
 
   /** A log this short is not worth rewriting. */
   private static final int SLACK_BYTES = 64 << 10;
+
+  /** The table whose one record is the time at which the file was made. A copy has another. */
+  private static final String BIRTH = "birth";
 
   private final Path file;
   private final Consumer<String> warn;
@@ -89,6 +95,10 @@ final class RecordLog implements Closeable {
     try {
       RecordFormat.Contents contents = RecordFormat.read(file);
       written = contents.tables();
+      if (written.remove(BIRTH) instanceof List<byte[]> noted
+          && !Arrays.equals(noted.getLast(), birthOf(file))) {
+        written.put(Memory.COPIED, List.of());
+      }
       // A disk that is read-only could not even be marked as behind.
       if (contents.isTorn() || contents.damagedLines() > 0 || !Files.isWritable(file)) {
         written.keySet().removeIf(table -> table.startsWith(Memory.ENDS));
@@ -218,11 +228,33 @@ final class RecordLog implements Closeable {
     FileChannel channel = FileChannel.open(draft, CREATE_NEW, WRITE);
     log = channel;
     logKey = Files.readAttributes(draft, BasicFileAttributes.class).fileKey();
-    writeAll(channel, RecordFormat.encodeFile(tables));
+    writeAll(channel, RecordFormat.encodeFile(withBirthOf(draft, tables)));
     disk.force(channel);
     Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
     DirectorySync.force(directory);
     rewriteAtBytes = 2 * channel.size() + SLACK_BYTES;
+  }
+
+  /** Adds nothing on a file system that keeps no such time. */
+  private static Map<String, List<byte[]>> withBirthOf(
+      Path empty, Map<String, List<byte[]>> tables) {
+    Map<String, List<byte[]>> all = new LinkedHashMap<>();
+    try {
+      byte[] birth = birthOf(empty);
+      // Where there is none, Java gives the time of the last change.
+      Files.setLastModifiedTime(empty, FileTime.fromMillis(0));
+      if (Arrays.equals(birth, birthOf(empty))) {
+        all.put(BIRTH, List.of(birth));
+      }
+    } catch (IOException _) {
+      // A copy will pass for the original, as a snapshot does.
+    }
+    all.putAll(tables);
+    return all;
+  }
+
+  private static byte[] birthOf(Path file) throws IOException {
+    return Files.getAttribute(file, "creationTime").toString().getBytes(US_ASCII);
   }
 
   private boolean sync(@Nullable FileChannel channel) {

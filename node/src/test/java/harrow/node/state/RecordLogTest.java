@@ -2,6 +2,7 @@ package harrow.node.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import harrow.protocol.api.Memory;
 import java.io.IOException;
@@ -9,18 +10,22 @@ import java.nio.channels.FileChannel;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RecordLogTest {
+  private static final Pattern WHOLE_RECORD = Pattern.compile("(?m)^ops .*\n");
+
   private final List<String> warnings = new CopyOnWriteArrayList<>();
   private final List<byte[]> records = new ArrayList<>();
   @TempDir Path directory;
@@ -42,7 +47,7 @@ class RecordLogTest {
     String whole = Files.readString(file());
     for (int length = whole.indexOf('\n'); length < whole.length(); length++) {
       Files.writeString(file(), whole.substring(0, length));
-      int lines = (int) whole.substring(0, length + 1).chars().filter(c -> c == '\n').count() - 1;
+      int lines = (int) WHOLE_RECORD.matcher(whole.substring(0, length + 1)).results().count();
       assertThat(loaded()).isEqualTo(List.of("ana", "ben", "cy").subList(0, lines));
     }
   }
@@ -203,11 +208,40 @@ class RecordLogTest {
     }
     Path archive = file().resolveSibling("disk.zip");
     try (var disk = FileSystems.newFileSystem(archive, Map.of("create", "true"))) {
-      Files.copy(file(), disk.getPath("/register"));
+      // With its time of birth, it would be found to be a copy as well.
+      Files.writeString(
+          disk.getPath("/register"), Files.readString(file()).replaceFirst("birth .*\n", ""));
     }
 
     try (var disk = FileSystems.newFileSystem(archive, Map.of("accessMode", "readOnly"));
         RecordLog log = new RecordLog(disk.getPath("/register"), warnings::add)) {
+      assertThat(log.load()).containsOnlyKeys("ops");
+    }
+  }
+
+  @Test
+  void aCopyIsKnownForOneUntilItHasBeenWrittenAgain() throws Exception {
+    try (RecordLog log = open()) {
+      add(log, "ana");
+    }
+    Files.setLastModifiedTime(file(), FileTime.fromMillis(0));
+    Object birth = Files.getAttribute(file(), "creationTime");
+    assumeFalse(birth.equals(FileTime.fromMillis(0)), "the file system keeps no time of birth");
+    try (RecordLog log = open()) {
+      assertThat(log.load()).containsOnlyKeys("ops");
+    }
+
+    byte[] backup = Files.readAllBytes(file());
+    // The kernel's clock for files ticks only every few milliseconds.
+    while (birth.equals(Files.getAttribute(file(), "creationTime"))) {
+      Files.delete(file());
+      Files.write(file(), backup);
+    }
+    try (RecordLog log = open()) {
+      assertThat(log.load()).containsOnlyKeys("ops", Memory.COPIED);
+      add(log, "ben");
+    }
+    try (RecordLog log = open()) {
       assertThat(log.load()).containsOnlyKeys("ops");
     }
   }

@@ -26,6 +26,12 @@ public record Memory(
    */
   public static final String ENDS = "ended";
 
+  /**
+   * A disk hands back an empty table of this name if it finds that it is a copy, such as a backup.
+   * The device may have done anything since the copy was made (G7).
+   */
+  public static final String COPIED = "copied";
+
   public Memory(List<Address> peers, List<byte[]> revocations) {
     this(peers, revocations, Map.of());
   }

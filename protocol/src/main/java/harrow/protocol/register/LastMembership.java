@@ -44,8 +44,13 @@ public final class LastMembership {
 
   /** The register shows that there was one. The record of its end may be lost, or never written. */
   void presume() {
-    end = UNKNOWN;
     hadVisitor = true;
+    forgetEnd();
+  }
+
+  /** The device may have been in views that this disk does not know of. */
+  void forgetEnd() {
+    end = UNKNOWN;
     save(end);
   }
 

@@ -86,6 +86,13 @@ final class OwnRegistration {
     records = List.of(record);
   }
 
+  /** Any join that outnumbers this disk's leave may have followed it, so none is outbid. */
+  void onCopied() {
+    if (!owed.join) {
+      owe(Owed.NOTHING);
+    }
+  }
+
   /**
    * A leave may yet have to outbid a join that this disk never held. Once it is noted, and unless
    * it was blind, it stands by its number alone, or an old disk would undo later joins. A join that

@@ -110,6 +110,7 @@ public final class Registrar implements Service {
         byGroup.computeIfAbsent(group, this::restored);
       }
     }
+    tables.remove(Memory.COPIED);
   }
 
   /** Another authority's groups may have the same names, and the node may go back to it. */
@@ -136,6 +137,10 @@ public final class Registrar implements Service {
         record -> kept.register.joinTimes.restore(record, kept.register::belongs, uptimes));
     restore(table(ENDED, group), kept.last::restore);
     restore(table(OWED, group), kept.own::restore);
+    if (tables.containsKey(Memory.COPIED)) {
+      kept.last.forgetEnd();
+      kept.own.onCopied();
+    }
     kept.own.onRestored();
     restore(table(UNFINISHED, group), kept.unfinished::restoreCounts);
     tables.remove(table(UNFINISHED, group));

@@ -16,6 +16,7 @@ import harrow.testing.OpenBug;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -240,6 +241,28 @@ class OutlastingTest {
   @Test
   @OpenBug(id = "B791", failsWith = "after its last join")
   void aDiskThatIsPutBackDoesNotRepeatTheFirstOfTwoLeaves() {
+    assertFirstOfTwoLeavesIsNotRepeated(snapshot -> snapshot);
+  }
+
+  @Test
+  void norDoesOneThatIsKnownForACopy() {
+    assertFirstOfTwoLeavesIsNotRepeated(Backups::copyOf);
+  }
+
+  @Test
+  void aCopyStillSpreadsALeaveThatNoJoinHasFollowed() {
+    Host dan = arrive("dan", "far");
+    mesh.split(List.of(dan));
+    dan.resign(GROUP);
+    mesh.runFor(6 * SECOND);
+    dan.restart(Backups.copyOf(dan.disk()));
+    mesh.heal();
+    mesh.runFor(30 * SECOND);
+
+    assertThat(absenceAt(first).missing()).isEmpty();
+  }
+
+  private void assertFirstOfTwoLeavesIsNotRepeated(UnaryOperator<Memory> putBack) {
     Host dan = arrive("dan", "far");
     List<Memory> backups = new ArrayList<>();
     for (int turn = 0; turn < 2; turn++) {
@@ -249,7 +272,7 @@ class OutlastingTest {
       dan.join(GROUP);
       settle();
     }
-    hosts.remove(dan.restart(backups.getFirst()));
+    hosts.remove(dan.restart(putBack.apply(backups.getFirst())));
     mesh.runFor(30 * SECOND);
 
     assertThat(absenceAt(first).missing()).as("after its last join").containsExactly("dan");

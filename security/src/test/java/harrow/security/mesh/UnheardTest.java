@@ -77,6 +77,22 @@ class UnheardTest {
         .isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesOneWhoseBackupWasPutBack(boolean restartsAgain) {
+    Host device = leave(hosts.getLast());
+    Memory backup = Backups.copyOf(device.disk());
+    speakApart(device, Between.NOTHING);
+    device.restart(backup);
+    if (restartsAgain) {
+      mesh.runFor(SECOND);
+      assertThat(device.disk().tables()).doesNotContainKey(Memory.COPIED);
+      device.restart(device.disk());
+    }
+
+    assertThat(isExcusedAt(hosts.getFirst(), device)).isFalse();
+  }
+
   @Test
   void norDoesOneWhoseDiskCannotSay() {
     Host device = leave(hosts.getLast());
