@@ -17,6 +17,6 @@ It never sees a deputy's credentials. So a deputy's lines now follow from X25519
 **What failed.** Letting a key prefer a database that it had begun itself. One start with unreadable key files makes an empty one, which then hid the real store.
 A tester, a model, also broke the first list three ways. It was in no order, so an abandoned store could win. And it guessed the last revocation from the ledger, so it left out a deputy in use, or took in a revoked key. It now goes by generation, and the authority notes its revocations in `losses`.
 
-**Cost.** The authority's key opens any device's state directory, where before it opened only those of `ca issue`. It could always enrol under that name and fetch what the device is owed. Its Ed25519 key is now used for X25519 too.
+**Cost.** The authority's key opens the state directory of any key that `ca issue` made. At first it opened those of `ca request` too, which broke a promise ([B1260](bugs/B1260-authority-opens-every-store.md)). Its Ed25519 key is now used for X25519 too.
 
 **What is left.** Nobody but the old key can open a store that no node of this version has opened. And a deputy's key inherits only from that deputy's, since it cannot do the authority's X25519. In both cases the command and the node say so, and the file is left whole.

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import harrow.crypto.CredentialFiles;
 import harrow.crypto.Identity;
 import harrow.crypto.Revocation;
+import harrow.crypto.StoreKey;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -442,6 +443,17 @@ class CaTest {
     succeed("request --same-key --out ~/credentials ana");
 
     assertThat(show("~/credentials/request").get("name").asText()).isEqualTo("ana");
+  }
+
+  @Test
+  void onlyAKeyThatWasMadeOnItsDeviceKeepsItsStoreFromTheAuthority() throws IOException {
+    succeed("request --out ~/keys cleo");
+    succeed("sign ~/ca --groups boats --out ~/keys ~/keys/cleo/request");
+    Files.delete(home.resolve("keys/cleo/request"));
+    succeed("request --same-key --out ~/keys ana");
+
+    assertThat(StoreKey.isPrivateTo(identity("keys/cleo"))).isTrue();
+    assertThat(StoreKey.isPrivateTo(identity("keys/ana"))).isFalse();
   }
 
   @Test

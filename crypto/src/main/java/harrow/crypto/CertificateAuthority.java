@@ -143,7 +143,7 @@ public final class CertificateAuthority {
     Stream<Secret> ownLines =
         Stream.of(lineOf(name, block), Lines.of(seed, name, block)).map(DeviceKey::sharedHalfOf);
     Stream<Secret> latestFirst =
-        byGeneration.tailMap(lastLost(name), false).reversed().values().stream()
+        byGeneration.tailMap(lastPerhapsLost(name), false).reversed().values().stream()
             .flatMap(List::stream);
     return new Inheritance(
         Stream.concat(latestFirst, ownLines).limit(Inheritance.MAX_SECRETS).toList());
@@ -151,6 +151,36 @@ public final class CertificateAuthority {
 
   private int lastLost(String name) {
     return losses.get(name) instanceof Entry loss ? loss.generation() : -1;
+  }
+
+  /**
+   * An earlier version kept no record of a revocation once the name had moved on. So one may have
+   * come just before any of its appointments, or between that and its next issue.
+   */
+  private int lastPerhapsLost(String name) {
+    int last = lastLost(name);
+    for (Warrant each : appointed) {
+      int end = each.lastGeneration();
+      // Only that version's warrants reach the end of a block.
+      if (each.name().equals(name) && end == endOfBlock(end)) {
+        last = Math.max(last, hasUsedBlockAfter(each) ? end : end - DEPUTY_BLOCKS * BLOCK);
+      }
+    }
+    return last;
+  }
+
+  /** This version would have gone on by its clock. */
+  private boolean hasUsedBlockAfter(Warrant earlierVersions) {
+    String name = earlierVersions.name();
+    int next = earlierVersions.lastGeneration() / BLOCK + 1;
+    return (ledger.get(name) instanceof Entry last && last.generation() / BLOCK == next)
+        || issued.stream().anyMatch(each -> each.name().equals(name) && each.block() == next);
+  }
+
+  /** Whether it has the credential of some key whose store a new key of that name may open. */
+  public boolean knowsKeyOf(String name) {
+    int lost = lastPerhapsLost(name);
+    return issued.stream().anyMatch(each -> each.name().equals(name) && each.generation() > lost);
   }
 
   /** The last revocations of the names whose entries have since moved on. */
@@ -168,6 +198,19 @@ public final class CertificateAuthority {
         losses.put(name, entry);
       }
     });
+  }
+
+  /** In place of {@link #earlierLosses}: all before each name's last issue or appointment. */
+  Map<String, Entry> possibleLosses() {
+    Map<String, Entry> possible = new TreeMap<>();
+    ledger.forEach((name, last) -> {
+      int end = endOfBlock(last.generation());
+      int before = end - (last.generation() == end ? DEPUTY_BLOCKS : 1) * BLOCK;
+      if (before >= 0) {
+        possible.put(name, new Entry(before, true));
+      }
+    });
+    return possible;
   }
 
   private Identity enrol(String name, List<String> grants, DeviceKey device) {
@@ -225,6 +268,11 @@ public final class CertificateAuthority {
   }
 
   private Credential note(Credential credential) {
+    // The entry that shows it is about to be replaced.
+    int lost = lastPerhapsLost(credential.name());
+    if (lost >= 0) {
+      losses.put(credential.name(), new Entry(lost, true));
+    }
     ledger.put(credential.name(), new Entry(credential.generation(), false));
     issued.add(credential);
     return credential;

@@ -32,6 +32,7 @@ public final class CredentialFiles {
   private static final String LOCKED_KEY = "locked-authority-key";
   public static final String LEDGER = "ledger";
   private static final String LOSSES = "losses";
+  private static final String REISSUE = "reissue";
   private static final int MAX_LEDGER_BYTES = 64 << 20;
 
   private CredentialFiles() {}
@@ -46,10 +47,35 @@ public final class CredentialFiles {
           keyFile + " is not the key that the credential beside it names");
     }
     return new Identity(
-        key.with(Inheritance.load(directory, key)),
+        (wasRequestedIn(directory, key, credential.name()) ? key.asRequested() : key)
+            .with(Inheritance.load(directory, key)),
         credential,
         authority,
         Pass.load(directory, key, credential, authority));
+  }
+
+  /** Only its request shows that an earlier version made a key on its device. */
+  private static boolean wasRequestedIn(Path directory, DeviceKey key, String name) {
+    byte[] request = key.request(name).encode();
+    Path file = directory.resolve(REQUEST);
+    return requestIn(file).map(it -> Arrays.equals(it, request)).orElse(Files.exists(file))
+        && requestIn(directory.resolve(REISSUE)).filter(it -> Arrays.equals(it, request)).isEmpty();
+  }
+
+  private static Optional<byte[]> requestIn(Path file) {
+    try {
+      return Optional.of(loadRequest(file).encode());
+    } catch (CredentialException absentOrDamaged) {
+      return Optional.empty();
+    }
+  }
+
+  /** Comes before a key in use makes a request, which must not change who can open its store. */
+  public static void noteReissue(Path directory, DeviceKey key, String name)
+      throws CredentialException {
+    if (!key.wasMadeOnDevice() && !wasRequestedIn(directory, key, name)) {
+      saveRequest(directory.resolve(REISSUE), key.request(name));
+    }
   }
 
   public static void saveIdentity(Path directory, Identity identity) throws CredentialException {
@@ -159,7 +185,7 @@ public final class CredentialFiles {
   private static CertificateAuthority assemble(Path directory, Secret seed)
       throws CredentialException {
     CertificateAuthority ca = assembleAsWritten(directory, seed);
-    ca.recallLosses(loadLosses(directory));
+    ca.recallLosses(loadLosses(directory.resolve(LOSSES), ca));
     Path ledger = directory.resolve(LEDGER);
     return ca.from(
         ca.isDeputy()
@@ -168,11 +194,13 @@ public final class CredentialFiles {
   }
 
   /** No command may fail for want of it, least of all a revocation. */
-  private static Map<String, Entry> loadLosses(Path directory) {
+  private static Map<String, Entry> loadLosses(Path file, CertificateAuthority ca) {
     try {
-      return readLedger(directory.resolve(LOSSES));
+      Map<String, Entry> losses = readLedger(file);
+      // It is never written empty.
+      return losses.isEmpty() ? ca.possibleLosses() : losses;
     } catch (CredentialException absentOrDamaged) {
-      return Map.of();
+      return Files.notExists(file) ? Map.of() : ca.possibleLosses();
     }
   }
 

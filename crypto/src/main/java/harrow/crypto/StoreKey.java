@@ -21,6 +21,16 @@ public final class StoreKey {
     return new StoreKey(device.key().line());
   }
 
+  /** Whether nobody else may open its store: no issuer, and so no key that an issuer enrols. */
+  public static boolean isPrivateTo(Identity device) {
+    return device.key().wasMadeOnDevice();
+  }
+
+  /** Whether both wrap one secret, under whatever keys. */
+  public static boolean wrapTheSame(byte[] one, byte[] other) {
+    return Arrays.equals(Arrays.copyOf(one, Hash.BYTES), Arrays.copyOf(other, Hash.BYTES));
+  }
+
   /** The one that the authority can work out from its credential, and give to its next key. */
   public static StoreKey forHeirOf(Identity device) {
     byte[] authority = SigningKey.asX25519(device.authority().encode());

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -30,8 +31,7 @@ class InheritanceTest {
     ca.recall(issued);
     ca.recall(deputy.warrants());
 
-    assertThat(inheritedFrom(ca))
-        .doesNotContain(StoreKey.forHeirOf(own).name(), StoreKey.of(deputys).name());
+    assertThat(inheritedFrom(ca)).doesNotContain(bequestOf(own), StoreKey.of(deputys).name());
   }
 
   @Test
@@ -41,6 +41,74 @@ class InheritanceTest {
     var _ = ca.appoint(ANA, OPS, entropy);
 
     assertThat(List.of(deputy, ca)).allMatch(signer -> inheritedFrom(signer).contains(line));
+  }
+
+  /** Its ledger shows the same whether or not the name was revoked before the appointment. */
+  @Test
+  void nothingComesFromBeforeAnEarlierVersionsAppointment() throws IOException {
+    Identity lost = ca.issue("ana", OPS, entropy);
+    CertificateAuthority deputy = earlierVersionsDeputy();
+    Identity inUse = deputy.issueInLine("ana", OPS, entropy);
+
+    upgradeWith("ana 1099 valid", deputy);
+
+    for (int issue = 0; issue < 2; issue++) {
+      assertThat(inheritedFrom(ca))
+          .contains(StoreKey.of(inUse).name())
+          .doesNotContain(bequestOf(lost));
+    }
+  }
+
+  @Test
+  void norFromItsDeputyIfItHasIssuedTheNameSince() throws IOException {
+    CertificateAuthority deputy = earlierVersionsDeputy();
+    Identity lost = deputy.issueInLine("ana", OPS, entropy);
+
+    upgradeWith("ana 1100 valid", deputy);
+
+    for (int issue = 0; issue < 2; issue++) {
+      assertThat(inheritedFrom(ca)).doesNotContain(StoreKey.of(lost).name());
+      reload();
+      ca.recall(deputy.warrants());
+    }
+  }
+
+  @Test
+  void norFromBeforeALossWhoseRecordIsDamaged() throws IOException {
+    CertificateAuthority deputy = ca.appoint(ANA, OPS, entropy);
+    Identity lost = deputy.issueInLine("ana", OPS, entropy);
+    var _ = ca.revoke("ana");
+    Identity inUse = ca.issueInLine("ana", OPS, entropy);
+    reload();
+    Files.writeString(home.resolve("losses"), "an");
+    ca = CredentialFiles.loadCa(home);
+    ca.recall(deputy.warrants());
+
+    assertThat(inheritedFrom(ca))
+        .contains(StoreKey.of(inUse).name())
+        .doesNotContain(StoreKey.of(lost).name());
+  }
+
+  private CertificateAuthority earlierVersionsDeputy() {
+    Secret seed = Secret.random(entropy);
+    Warrant warrant =
+        Warrant.sign(new SigningKey(ca.seed()), "ana", 1099, new SigningKey(seed).publicKey(), OPS);
+    return new CertificateAuthority(
+        seed, ca.ledger(), ca.authority(), List.of(warrant), List.of(), Optional.empty());
+  }
+
+  private void upgradeWith(String ledger, CertificateAuthority deputy) throws IOException {
+    Bundle issued = ca.issued();
+    CredentialFiles.saveCa(home, ca);
+    Files.delete(home.resolve("origin"));
+    Files.writeString(home.resolve(CredentialFiles.LEDGER), ledger);
+    ca = CredentialFiles.loadCa(home);
+    ca.recall(issued);
+    ca.recall(deputy.warrants());
+  }
+
+  private static String bequestOf(Identity device) {
+    return StoreKey.forHeirOf(device).name();
   }
 
   @Test

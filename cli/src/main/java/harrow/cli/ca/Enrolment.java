@@ -74,12 +74,17 @@ final class Enrolment {
     if (ca.ledger().get(name) instanceof CertificateAuthority.Entry last && !last.revoked()) {
       err.println(
           "warning: a new key opens the store of %s only if %s; if in doubt, keep the key by `harrow ca request --same-key`"
-              .formatted(
-                  name,
-                  ca.isDeputy()
-                      ? "this deputy made the old one"
-                      : "its node, and any deputy that made the old one, had been upgraded"));
+              .formatted(name, whatInheritingTakes(ca, name)));
     }
+  }
+
+  private static String whatInheritingTakes(CertificateAuthority ca, String name) {
+    if (ca.isDeputy()) {
+      return "this deputy made the old one";
+    }
+    return ca.knowsKeyOf(name)
+        ? "`ca issue` made the old one, and its node and any deputy that made it had been upgraded"
+        : "a deputy of this version made the old one, since this authority has NO usable record of it";
   }
 
   /** Issuing again changes grants or replaces a device, but takes nothing away from the old one. */

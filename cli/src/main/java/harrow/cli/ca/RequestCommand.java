@@ -51,6 +51,9 @@ final class RequestCommand implements Callable<Integer> {
             ? CredentialFiles.loadDeviceKey(directory.resolve(CredentialFiles.DEVICE_KEY))
             : newKeyIn(directory);
     KeyRequest request = key.request(name);
+    if (sameKey) {
+      CredentialFiles.noteReissue(directory, key, name);
+    }
     try {
       CredentialFiles.saveRequest(file, request);
     } catch (IOException e) {
@@ -74,7 +77,7 @@ final class RequestCommand implements Callable<Integer> {
   }
 
   private static DeviceKey newKeyIn(Path directory) throws IOException {
-    DeviceKey key = DeviceKey.create(Entropy.system());
+    DeviceKey key = DeviceKey.createOnDevice(Entropy.system());
     Enrolment.requireVacant(directory);
     CredentialFiles.saveDeviceKey(directory, key);
     return key;

@@ -13,6 +13,7 @@ import harrow.protocol.store.StorageFailure;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryIteratorException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -27,7 +28,7 @@ import java.util.stream.Stream;
 
 /**
  * The store's secret under each {@link StoreKey}, by which a device that is issued again finds its
- * store: two copies for itself, and one for its next key.
+ * store: two copies for itself, and one for its next key unless the store is private.
  */
 final class KeyFiles {
   private record KeyFile(Path path, StoreKey key) {}
@@ -39,9 +40,11 @@ final class KeyFiles {
   private final byte[] wrapped;
   private final List<KeyFile> own;
   private final List<KeyFile> inherited;
+  private final boolean isPrivate;
   private final Path heirsFile;
   private final byte[] forHeir;
   private final Map<Path, byte[]> unwritten = new LinkedHashMap<>();
+  private boolean mustWithdraw;
 
   KeyFiles(Path directory, Identity device) {
     ownKey = StoreKey.of(device);
@@ -56,6 +59,7 @@ final class KeyFiles {
             .findFirst()
             .orElseGet(device::storageSecret);
     wrapped = ownKey.wrap(secret);
+    isPrivate = StoreKey.isPrivateTo(device);
     StoreKey heirs = StoreKey.forHeirOf(device);
     heirsFile = copiesIn(directory, heirs).getFirst().path;
     forHeir = heirs.wrap(secret);
@@ -86,6 +90,7 @@ final class KeyFiles {
   /** Throws a {@link StorageFailure} unless the next start will come to the same secret. */
   void check() {
     unwritten.clear();
+    mustWithdraw = false;
     StorageFailure unreadable = null;
     boolean found = false;
     for (KeyFile file : Stream.concat(own.stream(), inherited.stream()).toList()) {
@@ -108,7 +113,8 @@ final class KeyFiles {
     if (!found && unreadable != null) {
       throw unreadable;
     }
-    if (!isLeftForHeir()) {
+    mustWithdraw = isPrivate;
+    if (!isPrivate && !isLeftForHeir()) {
       unwritten.put(heirsFile, forHeir);
     }
   }
@@ -137,6 +143,27 @@ final class KeyFiles {
   /** Writes any that is missing or damaged. One that fails is tried again at the next call. */
   void save() {
     unwritten.entrySet().removeIf(each -> write(each.getKey(), each.getValue()));
+    if (mustWithdraw && unwritten.isEmpty()) {
+      mustWithdraw = !withdrawOthers();
+    }
+  }
+
+  /** Deletes the secret's copies under other keys, all of which an issuer can work out. */
+  private boolean withdrawOthers() {
+    Path directory = heirsFile.resolveSibling("");
+    try (var files = Files.newDirectoryStream(directory, "*.{key,key-copy}")) {
+      for (Path file : files) {
+        if (own.stream().noneMatch(each -> each.path.equals(file))
+            && Files.isReadable(file)
+            && StoreKey.wrapTheSame(Files.readAllBytes(file), wrapped)) {
+          Files.delete(file);
+        }
+      }
+      DirectorySync.force(directory);
+      return true;
+    } catch (IOException | DirectoryIteratorException _) {
+      return false;
+    }
   }
 
   private static boolean write(Path file, byte[] wrapped) {

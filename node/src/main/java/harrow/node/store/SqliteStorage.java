@@ -108,7 +108,7 @@ public final class SqliteStorage implements Storage, AutoCloseable {
               warn.accept(
                   own.resolveSibling(name)
                       + " is sealed under another key, so its messages and values are NOT in use."
-                      + " To keep them, put the earlier credentials back, as docs/enrolment.md says."
+                      + " To keep them, issue the earlier key again, as docs/enrolment.md says."
                       + " Otherwise delete that file"));
     }
   }

@@ -116,9 +116,8 @@ class ReissueTest extends KeptCamp {
     assertThat(issueDi().values()).isEmpty();
   }
 
-  /** The authority knows no more of such a key than of one that an earlier version made. */
   @Test
-  void andOneOfAKeyThatTheDeviceMade() {
+  void andOneOfAKeyThatAnEarlierVersionIssued() {
     Node first = camp.node("di");
     first.put("ford", "closed");
     first.kill();
@@ -139,6 +138,18 @@ class ReissueTest extends KeptCamp {
     first.kill();
 
     assertThat(issueDi().values()).containsEntry("ford", "closed");
+  }
+
+  @Test
+  @OpenBug(id = "B1124", failsWith = "closed")
+  void butNotOneThatTheDeputyHasRevoked() {
+    var deputy = camp.ca.appoint(List.of("di"), GRANTS, camp.entropy);
+    Node lost = camp.node(deputy.issueInLine("di", GRANTS, camp.entropy), 0);
+    lost.put("ford", "closed");
+    lost.kill();
+    var _ = deputy.revoke("di");
+
+    assertThat(issueDi().values()).isEmpty();
   }
 
   @Test
