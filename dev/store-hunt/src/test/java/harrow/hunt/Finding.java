@@ -12,6 +12,8 @@ record Finding(Rule rule, String detail) {
     TOLD_TWICE,
     OUT_OF_ORDER,
     FALSE_GAP,
+    /** A false gap of the kind that B994 causes. */
+    UNDATED_GAP,
     FALSE_RECEIPT,
     VANISHED,
     OLDER_VALUE_WINS,

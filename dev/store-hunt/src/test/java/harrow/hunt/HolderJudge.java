@@ -45,7 +45,7 @@ record HolderJudge(History history, Messages messages, List<Finding> findings) {
   private void judgeHeld(Message message, Entry<Fact.Listed> listing) {
     String device = listing.device();
     if (listing.fact().labels().contains(message.label())) {
-      if (message.replacements().stream().anyMatch(it -> replaces(it, message, listing))) {
+      if (message.replacements().stream().anyMatch(it -> it.wasWith(device, listing, listing))) {
         findings.add(NOT_REPLACED.of("%s still holds %s", device, message));
       }
       if (message.asked.fact().file()
@@ -61,16 +61,6 @@ record HolderJudge(History history, Messages messages, List<Finding> findings) {
               .anyMatch(it -> history.lasts(it, listing));
       findings.add((had ? VANISHED : NO_MESSAGE).of("%s does not list %s", device, message));
     }
-  }
-
-  /**
-   * An author that has lost the older message can tell that it is older only by the clocks, and
-   * must store it to say so.
-   */
-  private boolean replaces(Message newer, Message older, Entry<?> listing) {
-    return newer.wasWith(listing.device(), listing, listing)
-        && (history.lasts(older.asked, listing)
-            || (history.clocksAgree(listing) && !history.diskFails(older.author(), listing)));
   }
 
   private boolean hasFile(String device, Message message) {

@@ -2,6 +2,7 @@ package harrow.hunt;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harrow.testing.OpenBug;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -25,6 +26,12 @@ class HuntTest {
     assertThat(Run.of(Plan.of(seed)).findings().stream().limit(20))
         .as("dev/store-hunt/hunt show %d", seed)
         .isEmpty();
+  }
+
+  @Test
+  @OpenBug(id = "B1320", failsWith = "OUT_OF_ORDER")
+  void anAuthorsOrderOutlastsTwoFreezes() {
+    everyPromiseIsKept(1332);
   }
 
   @Test

@@ -175,7 +175,37 @@ class JudgeTest {
   }
 
   @Test
-  void andNoneAtAVisitor() {
+  void butNoneWhileItsAuthorAndAWitnessAreAtHand() {
+    leaveOutCy();
+    gapAtCyAmong("ana", "bo", "cy");
+    expect(Rule.FALSE_GAP);
+  }
+
+  @Test
+  void itTakesTheWitness() {
+    leaveOutCy();
+    gapAtCyAmong("ana", "cy", "di");
+    expect();
+  }
+
+  @Test
+  void andAnAuthorThatCanDateItsMessage() {
+    leaveOutCy();
+    machine("ana", Change.REBOOTED, Change.STARTED);
+    gapAtCyAmong("ana", "bo", "cy");
+    expect();
+  }
+
+  @Test
+  void aBystandersAbsenceExcusesNoGapBeforeAnAddendum() {
+    leaveOutCy();
+    gapAtCyAmong("ana", "bo", "cy");
+    at("cy", told(CONSUMER, "m1"), told(FOLLOWER, "m1"), listed("m1"));
+    expect(Rule.FALSE_GAP);
+  }
+
+  @Test
+  void noMessageExplainsAGapAtAVisitor() {
     machine("cy", Change.VISITS);
     start("cy", "cy");
     deliver("m1");
@@ -193,7 +223,7 @@ class JudgeTest {
   }
 
   @Test
-  void unlessEveryHolderWasOffWhenItCame() {
+  void evenIfEveryHolderWasOffWhenItCame() {
     deliver("m1");
     machine("bo", Change.REBOOTED);
     machine("ana", Change.REBOOTED);
@@ -201,11 +231,11 @@ class JudgeTest {
     machine("bo", Change.STARTED);
     machine("ana", Change.STARTED);
     at("cy", new Fact.Gap(FOLLOWER, List.of("ana")));
-    expect();
+    expect(Rule.UNDATED_GAP);
   }
 
   @Test
-  void andOneIsNotEnough() {
+  void andOneThatWasOffDoesNotHideItsAge() {
     deliver("m1");
     machine("bo", Change.REBOOTED);
     start("cy", "ana", "bo", "cy");
@@ -221,6 +251,8 @@ class JudgeTest {
     at("bo", told(CONSUMER, "m2"), told(FOLLOWER, "m2"), listed("m2"));
     expect();
     at("bo", listed("m1", "m2"));
+    expect(Rule.NOT_REPLACED);
+    machine("ana", Change.DATA_LOST, Change.CLOCK_UPSET, Change.DISK_FAILS);
     expect(Rule.NOT_REPLACED);
   }
 
@@ -286,6 +318,17 @@ class JudgeTest {
     expect();
     start("di", "ana", "di");
     at("di", value("p1", "1"));
+    expect(Rule.FALSE_CAUGHT_UP);
+  }
+
+  @Test
+  void aLateClientsCoversWhatItsOwnNodeHeldToo() {
+    start("cy", "ana", "cy");
+    put("ana", "p1", "1");
+    at("bo", value("p1", "1"));
+    watchLateAtCy(OWNER);
+    expect();
+    watchLateAtCy(OWNER + 1);
     expect(Rule.FALSE_CAUGHT_UP);
   }
 
@@ -372,6 +415,25 @@ class JudgeTest {
   private void deliver(String label) {
     keep(label, LONG_S, "");
     at("bo", told(CONSUMER, label), told(FOLLOWER, label), listed(label));
+  }
+
+  /** Bo has met cy, and ana has not. Di has met nobody. */
+  private void leaveOutCy() {
+    start("di", "di");
+    start("cy", "bo", "cy");
+    at("bo", new Fact.View("cy", Set.of("bo", "cy"), false));
+    deliver("m1");
+  }
+
+  private void gapAtCyAmong(String... view) {
+    at("cy", new Fact.View("healed", Set.of(view), false), new Fact.Gap(FOLLOWER, List.of("ana")));
+  }
+
+  private void watchLateAtCy(int client) {
+    var view = new Fact.View("cy", Set.of("ana", "cy"), true);
+    for (Fact fact : List.of(view, new Fact.CaughtUp(), value("p1", "1"))) {
+      history.add(nowUs++, "cy", client, fact);
+    }
   }
 
   private void overtake() {

@@ -6,6 +6,7 @@ import static harrow.hunt.Finding.Rule.NO_GAP;
 import static harrow.hunt.Finding.Rule.NO_MESSAGE;
 import static harrow.hunt.Finding.Rule.OUT_OF_ORDER;
 import static harrow.hunt.Finding.Rule.TOLD_TWICE;
+import static harrow.hunt.Finding.Rule.UNDATED_GAP;
 import static harrow.hunt.Finding.Rule.WRONG_ANSWER;
 
 import harrow.hunt.Fact.Change;
@@ -170,7 +171,9 @@ record ReaderJudge(History history, Messages messages, List<Finding> findings) {
             .toList();
     if (lacking.stream().noneMatch(it -> it.mayHaveExpired(gap) || it.mayBeLost())
         && lacking.stream().noneMatch(it -> omissions.explains(it, gap))) {
-      findings.add(FALSE_GAP.of("%s, which has missed nothing of %s", gap, author));
+      var rule =
+          lacking.stream().anyMatch(it -> omissions.isUndated(it, gap)) ? UNDATED_GAP : FALSE_GAP;
+      findings.add(rule.of("%s, which has missed nothing of %s", gap, author));
     }
   }
 

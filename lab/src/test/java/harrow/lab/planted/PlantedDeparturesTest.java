@@ -36,7 +36,7 @@ class PlantedDeparturesTest {
     assertThat(underTenSeeds("stragglers", Fault.VIEW_OPENS_WITH_A_LEAVER))
         .filteredOn(
             lines -> lines.stream().anyMatch(line -> line.matches("held_or_refused.*had left")))
-        .hasSizeGreaterThanOrEqualTo(5);
+        .hasSizeGreaterThanOrEqualTo(7);
   }
 
   @Test

@@ -1,0 +1,35 @@
+# A second reading of the tests that changed since 7f75c2a6
+
+A model that had written none of the changes read the diffs of the older tests, up to 0970123c, and asked of each whether it is as strict as it was.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `merge-storm` | a heal may take 8.5 s | The system got slower (B522). The bar of 5 s stands, and is expected to break. |
+| `BeatsTest`, `ViewLatencyTest` | later verdicts | Likewise (B878). Every old figure stands as an expected failure. |
+| `TakeoverTest`, `NarrowUplinkTest` | listed in `open-bugs.txt` | **Weaker:** 7 draws of 24, and 3 of 120, may fail (B522, B273). The assertions are unchanged. |
+| `stragglers.toml` | 600 s for 200 | It was weaker, since the plant had thrice the time to show. It must now be caught under seven seeds of ten, not five. |
+| `ExpiryTest` | a case deleted | Its fix was undone. `OpenStoreBugsTest` has that bug as an expected failure (B435). |
+| `WordsIT`, `SweepTest`, `Pair`, `KeptCamp`, `ClientTest` | set-up moved or adapted | As strict. |
+| `NarratorTest`, `RegisterTest`, `FalseLeaveTest`, `DyingJoinerTest`, `Safety` | more is asked | Stricter. |
+| `AnnounceIT` | four cases use a deputy | The same assertions. An old copy of an authority now revokes by the clock, so it cannot be brought to miss in this way. |
+| `HungDiskTest`, `AutosaveTest`, `KeptIT`, `FalseWitnessTest`, `DeputyTest`, `LongFrameTest` | other answers | Each follows a changed rule, and is as exact. |
+| `KeptDiskTest` | two cases link a third node | **An easier case.** An emptied disk with that node away has a new test. An old disk has none beside it. |
+| `KeptExchangeTest` | one case expects a gap too | As exact. |
+
+Of the tests that had been weakened before 7f75c2a6, `FloodIT` has its rate again, and `Safety` checks for sends in a view that has ended. `TroubledViewsTest` and `IdleTest` keep their old figures as expected failures.
+`WatchTest`, `OffloaderTest`, `MemberCapTest` and the trials' baselines are not restored. The two entries of `lab/costs.txt` were not measured again.
+
+## The judges of the store's hunt
+
+- A newcomer's needless gap after reboots was excused. It is a finding again, `UNDATED_GAP` (B994).
+- Any device's absence excused a gap before an addendum. Now it must be the author's or a possible witness's. A device that is never added is a finding too, if the author and a witness with a sound disk were at hand.
+- A replaced message could stay if its author's clock or disk had failed. That excuse is gone.
+- `JudgeTest` has a case for a late client's `caught_up`.
+
+Of seeds 1 to 2,000, eight then failed. Five are B994, 1702 is B734, and 1332 is [B1320](bugs/B1320-order-after-two-freezes.md).
+In 348 a device got only a gap, and its one witness had a slow disk. Promise 9 allows that, so the judge has since asked for a sound disk.
+
+## The testers' scripts
+
+Of the 112 scripts that showed the known bugs on real processes, 109 pass at 0970123c, five at a time on four busy cores. One of the rest is [no bug](not-bugs.md).
+The others, a SIGTERM one second after a start (B514) and a starved node among crashes, depend on having cores of their own. They were not repeated on idle ones.
