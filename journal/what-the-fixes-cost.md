@@ -137,3 +137,12 @@ The commits ran in turn, three times each, on a 32-core machine that ran nothing
 | one kept send until it is `stable`, ms | 2.2, 2.3, 2.3 | 2.8, 2.8, 2.8 | 3d9d4dcc |
 
 So the p99 has more than doubled, and a split takes twice as long. Most of that was B873's shorter drill, and is [traced and mended](bugs/B1080-first-starts-left-cold.md). B302 accounts for about 0.25 s of a split.
+
+`store-costs kept` was timed again at 7323ad43, in the same way. The rate of plain sends was not.
+
+| | 7f75c2a6 | 7323ad43 |
+| --- | --- | --- |
+| kept sends of 200 bytes a second | 3,942, 3,392, 3,547 | 3,391, 3,265, 3,454 |
+| one kept send until it is `stable`, ms | 2.5, 2.6, 2.4 | 3.4, 3.3, 3.1 |
+| one plain send until it is `stable`, ms | 0.8, 0.8, 0.9 | 0.8, 0.8, 0.9 |
+| 100 MiB until it is on all disks, s | 11, 12, 11 | 16, 14, 13 |
