@@ -75,3 +75,22 @@ At 6fe832c5 two of the 300 networks failed, and seven evicted. Seven of those ni
 **Each cause is real, but the counts have not moved beyond chance.** Other networks now fail: 1049, 1190 and 1254, by up to a second. They were not traced. In 1086 a root stays on 129 kbit/s, probably since the wide sites take its queue for their own limit, and sends wait 100 s (B28).
 
 `narrow-radio` failed 18 of 20 seeds, against 16, though with 64 broken promises against 97. In one late heal a lost answer waited 2.8 s for its repair, since the link's round trip still remembered a queue. Repeating such a frame after a second has not been measured.
+
+## The last count
+
+All are from the simulator. The plain survey was not run again.
+
+| | commit | failed |
+| --- | --- | --- |
+| rough, flooded networks 5000 to 5055 | 0970123c | 1 of 56, and none evicts |
+| `slow-radio-2` | 0970123c | 1 of 1,000 draws |
+| `hunt-3520` | 0970123c | 0 of 40 draws |
+| `nat-late-heal` | 0970123c | 0 of 40 draws |
+| `nat-unsettled` | 0970123c | 3 of 40 draws ([B1290](bugs/B1290-a-guest-holds-a-roll-call.md)) |
+| `behind-nats`, seeds from 901 | 7323ad43 | 0 of 5 |
+| `narrow-radio`, seeds from 901 | 7323ad43 | 5 of 5 |
+| `narrow-radio-hub`, seeds from 901 | 7323ad43 | 0 of 5 |
+| `slow-wifi`, seeds from 901 | 7323ad43 | 0 of 3 |
+
+Network 5053 has ten sites on 348 kbit/s and 572 ms. It misses 1,067 messages, and looks like B205; it was not traced.
+No draw of `slow-radio-2` stood still. The one that failed had a false verdict, and every send had an outcome.

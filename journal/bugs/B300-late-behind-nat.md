@@ -11,3 +11,5 @@ Open, but much rarer: [two causes were mended](../routes.md#b300-and-b301). What
 
 The cause was not looked for. `nat-unsettled` has no change of address, so NAT alone is enough.
 A guess is that members of two such sites go on trying each other, although only a public member can join them.
+
+At 0970123c `nat-late-heal` fails none of 40 draws, and `nat-unsettled` three. All three are [B1290](B1290-a-guest-holds-a-roll-call.md).
