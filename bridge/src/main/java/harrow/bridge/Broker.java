@@ -202,7 +202,7 @@ final class Broker {
   void on(KeptEvent event) {
     switch (event) {
       case KeptEvent.Live live when cursors.isFirstLive(live.message()) ->
-          deliveries.onKept(live.delivery(), live.message().id());
+          deliveries.onKept(live.delivery(), live.message());
       case KeptEvent.Live(Event.Message delivery, _) -> {
         var _ = lanes.of(delivery.group()).onMessage(delivery);
       }

@@ -1,6 +1,7 @@
 package harrow.bridge;
 
 import harrow.client.Event;
+import harrow.client.KeptMessage;
 import harrow.client.Repeats;
 import harrow.client.Stamp;
 import harrow.client.StoreEvent;
@@ -49,8 +50,8 @@ final class Deliveries {
     onMessage(message, sessions::offer);
   }
 
-  void onKept(Event.Message message, String id) {
-    onMessage(message, publication -> sessions.offerKept(publication, id));
+  void onKept(Event.Message message, KeptMessage kept) {
+    onMessage(message, publication -> sessions.offerKept(publication, kept));
   }
 
   private void onMessage(Event.Message message, Consumer<Publication> subscribers) {

@@ -87,7 +87,7 @@ final class KeptCursors {
     String group = message.group();
     if (!lanes.of(group).awaits(message.id())) {
       if (isFirst(message.id())) {
-        Envelope.unwrap(message).ifPresent(fresh -> sessions.offerKept(fresh, message.id()));
+        Envelope.unwrap(message).ifPresent(fresh -> sessions.offerKept(fresh, message));
       }
     } else if (cursors.get(group) instanceof String before) {
       holds.merge(

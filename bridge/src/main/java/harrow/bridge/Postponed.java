@@ -1,5 +1,7 @@
 package harrow.bridge;
 
+import harrow.client.KeptMessage;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -21,6 +23,8 @@ final class Postponed {
   /** An id is shared among the sessions, so this is its place in a set. */
   private static final int ENTRY_BYTES = 48;
 
+  private static final int SLOT_BYTES = 160;
+
   /** Beyond it the session misses them, and is told so. */
   private static final int MOST = 100_000;
 
@@ -30,6 +34,17 @@ final class Postponed {
   private record Line(
       SequencedMap<String, Long> ids, NavigableMap<Long, List<Inbox.Owed>> followers) {}
 
+  /** A keyed message replaces the last of the same slot. */
+  private record Slot(String group, String author, Optional<String> key) {
+    static Slot of(KeptMessage message) {
+      return new Slot(message.group(), message.from(), message.key());
+    }
+  }
+
+  private record Keyed(String id, Instant sent) {}
+
+  private final Map<Slot, Keyed> keyed = new HashMap<>();
+  private final Map<String, Slot> slots = new HashMap<>();
   private final Map<String, Line> byGroup = new HashMap<>();
 
   /**
@@ -62,6 +77,21 @@ final class Postponed {
     if (line.ids.putIfAbsent(id, ++places) == null) {
       count++;
     }
+  }
+
+  /** Remembers the key of a message that waits here. */
+  void noteKey(KeptMessage message) {
+    if (of(message.group()).contains(message.id())) {
+      keyed.put(Slot.of(message), new Keyed(message.id(), message.sent()));
+      slots.put(message.id(), Slot.of(message));
+    }
+  }
+
+  /** The id of the one that waits here, and that this keyed message replaces. */
+  Optional<String> replacedBy(KeptMessage message) {
+    return Optional.ofNullable(keyed.get(Slot.of(message)))
+        .filter(old -> !old.id.equals(message.id()) && !old.sent.isAfter(message.sent()))
+        .map(Keyed::id);
   }
 
   void hold(String id, Dated message) {
@@ -104,6 +134,9 @@ final class Postponed {
       return List.of();
     }
     count--;
+    if (slots.remove(id) instanceof Slot slot) {
+      keyed.computeIfPresent(slot, (_, last) -> last.id.equals(id) ? null : last);
+    }
     bytesAtHand -= atHand.remove(id) instanceof Dated held ? held.publication().packetBytes(1) : 0;
     if (line.ids.isEmpty()) {
       byGroup.remove(group);
@@ -146,7 +179,7 @@ final class Postponed {
   }
 
   long bytes() {
-    return (long) ENTRY_BYTES * count + followerBytes;
+    return (long) ENTRY_BYTES * count + (long) SLOT_BYTES * slots.size() + followerBytes;
   }
 
   Stream<Publication> followers() {

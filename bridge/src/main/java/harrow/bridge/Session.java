@@ -1,5 +1,6 @@
 package harrow.bridge;
 
+import harrow.client.KeptMessage;
 import io.netty.handler.codec.mqtt.MqttSubscriptionOption;
 import java.util.HashMap;
 import java.util.List;
@@ -148,6 +149,12 @@ final class Session {
         publication,
         (qos, retain) ->
             postpone(message, id) || inbox.add(publication, qos, retain, Optional.of(id)));
+  }
+
+  /** It takes the place of any that it replaces, which the log would no longer put before it. */
+  void onKeyed(KeptMessage offered) {
+    postponed.replacedBy(offered).ifPresent(id -> endPostponement(offered.group(), id));
+    postponed.noteKey(offered);
   }
 
   private boolean postpone(Dated message, String id) {

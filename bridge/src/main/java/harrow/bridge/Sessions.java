@@ -1,5 +1,6 @@
 package harrow.bridge;
 
+import harrow.client.KeptMessage;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
@@ -122,6 +123,13 @@ final class Sessions {
 
   void offerLocal(Publication publication) {
     all().forEach(session -> session.offerLocal(publication));
+  }
+
+  void offerKept(Publication publication, KeptMessage kept) {
+    offerKept(publication, kept.id());
+    if (kept.key().isPresent() && kept.proved()) {
+      all().forEach(session -> session.onKeyed(kept));
+    }
   }
 
   void offerKept(Publication publication, String id) {

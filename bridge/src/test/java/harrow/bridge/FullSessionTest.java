@@ -3,12 +3,14 @@ package harrow.bridge;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.client.KeptEvent;
+import harrow.client.KeptMessage;
 import harrow.client.Payload;
 import harrow.client.Stamp;
 import harrow.client.StoreEvent;
 import harrow.client.Value;
 import io.netty.handler.codec.mqtt.MqttProperties;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -67,6 +69,37 @@ class FullSessionTest extends Rig {
     }
 
     assertThat(readAll(400, _ -> {})).containsSubsequence(numbers(6));
+  }
+
+  @Test
+  void aKeyedMessageDoesNotComeAfterItsReplacement() {
+    say(STORED + "8206 0001 000167 01 e000");
+    fill();
+    diskAnswers = new CompletableFuture<>();
+    readAll(340, _ -> {});
+    keep("b.340", "open");
+    disk.removeLast();
+    keep("b.341", "closed");
+    diskAnswers.complete(true);
+    pass(1);
+    assertThat(heard().replace("2020", "")).endsWith(hex("closed"));
+  }
+
+  private void keep(String id, String text) {
+    disk.add(
+        new KeptMessage(
+            "g",
+            id,
+            "b",
+            true,
+            Instant.EPOCH,
+            Instant.EPOCH,
+            false,
+            Duration.ofHours(1),
+            Optional.of("ford"),
+            Optional.empty(),
+            new Payload.Text(text)));
+    broker.on(new KeptEvent.Arrived(disk.getLast(), ""));
   }
 
   @Test
