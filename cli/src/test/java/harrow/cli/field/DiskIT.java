@@ -44,6 +44,22 @@ class DiskIT {
     assertThat(ask(put("more", large))).contains("stored");
   }
 
+  @Test
+  void aDamagedLogIsReportedOnAFullDiskToo() {
+    start("");
+    String puts = put("k'$i'", "\"text\":\"v\"");
+    assertThat(ask(put("early", "\"text\":\"v\""))).contains("stored");
+    ask("for i in {1..16}; do %s; sleep 0.2; done".formatted(puts));
+    ana.node.kill();
+    ana.run(
+        "log=$(echo %s/store/*-wal); printf damage | dd of=$log bs=1 seek=$(($(stat -c %%s $log) * 2 / 3)) conv=notrunc"
+            .formatted(STATE));
+    ana.run("cat /dev/zero > /run/disk/filler || true");
+    start("");
+    assertThat(watchAndPut()).contains("\"early\"", "is full");
+    ana.node.shows("saves are lost");
+  }
+
   /** Beginning a log takes two syncs, so the fourth is that of a put. */
   @Test
   void aPutWhoseSyncFailsIsNotCalledRefused() {

@@ -44,6 +44,7 @@ final class Database {
   /** The last connection, unless its file is already known to have been replaced. */
   private @Nullable OpenDatabase closed;
 
+  private String lastLogWarning = "";
   private boolean exists;
   private long replacements;
   private long checkedReplacements = -1;
@@ -196,6 +197,7 @@ final class Database {
     long beganUs = time.elapsedUs().getAsLong();
     try {
       database.commit();
+      lastLogWarning = "";
       commitUs = time.elapsedUs().getAsLong() - beganUs;
       if (!database.files.areOurs()) {
         throw StorageFailure.inDoubt(replaced(), null);
@@ -245,7 +247,7 @@ final class Database {
     if (open != null) {
       return open;
     }
-    OpenDatabase opened = OpenDatabase.open(file, sealer::random, warn);
+    OpenDatabase opened = OpenDatabase.open(file, sealer::random, this::warnOfLog);
     exists = true;
     if (closed != null && !opened.follows(closed)) {
       onReplaced();
@@ -260,6 +262,14 @@ final class Database {
     }
     open = opened;
     return opened;
+  }
+
+  /** A disk that takes nothing keeps its log, and is opened again after each failure. */
+  private void warnOfLog(String warning) {
+    if (!warning.equals(lastLogWarning)) {
+      lastLogWarning = warning;
+      warn.accept(warning);
+    }
   }
 
   private void readEpoch(OpenDatabase opened) throws SQLException {

@@ -16,7 +16,6 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -37,9 +36,6 @@ final class DatabaseFiles {
 
   private static final int FIRST_PAGE_NUMBER_AT = 32;
   private static final int FIRST_PAGE_AT = 56;
-  private static final int SALTS_AT = 16;
-  private static final int FRAME_COMMIT_AT = 4;
-  private static final int FRAME_SALTS_AT = 8;
 
   private final Path file;
   private final Path log;
@@ -131,29 +127,8 @@ final class DatabaseFiles {
     }
   }
 
-  /**
-   * Counts the commits that are in the log beyond so many frames. Each is synced before the next is
-   * written, so a crash leaves at most one there.
-   */
-  int commitsBeyond(long soundFrames, int pageBytes) throws IOException {
-    int frameBytes = FIRST_PAGE_AT - FIRST_PAGE_NUMBER_AT + pageBytes;
-    int commits = 0;
-    try (FileChannel frames = FileChannel.open(log)) {
-      // Frames with another salt are left from an earlier log. Either copy of it may be damaged.
-      var salts =
-          List.of(read(frames, SALTS_AT), read(frames, FIRST_PAGE_NUMBER_AT + FRAME_SALTS_AT));
-      for (long at = FIRST_PAGE_NUMBER_AT + soundFrames * frameBytes;
-          at < frames.size();
-          at += frameBytes) {
-        if (read(frames, at + FRAME_COMMIT_AT).orElse(0) != 0
-            && salts.contains(read(frames, at + FRAME_SALTS_AT))) {
-          commits++;
-        }
-      }
-    } catch (NoSuchFileException _) {
-      return 0;
-    }
-    return commits;
+  int lostCommits(int pageBytes) throws IOException {
+    return LogCheck.lostCommits(log, pageBytes);
   }
 
   /**

@@ -48,7 +48,6 @@ final class OpenDatabase implements AutoCloseable {
   private final File disk;
   private final Connection connection;
   private final LongSupplier random;
-  private final Consumer<String> warn;
   private final Map<String, PreparedStatement> statements = new HashMap<>();
   private int foundMark;
   private int mark;
@@ -56,19 +55,12 @@ final class OpenDatabase implements AutoCloseable {
   private boolean hasOwnLog;
   private boolean writing;
   private boolean isForced;
-  private boolean hasCheckedLog;
   private long usedPages;
 
   /** Why the open transaction cannot be committed. Its work still gives its results. */
   private @Nullable SQLException unwritable;
 
-  private OpenDatabase(
-      Path file,
-      DatabaseFiles files,
-      Connection connection,
-      LongSupplier random,
-      Consumer<String> warn) {
-    this.warn = warn;
+  private OpenDatabase(Path file, DatabaseFiles files, Connection connection, LongSupplier random) {
     disk = file.toFile();
     this.files = files;
     this.connection = connection;
@@ -83,10 +75,19 @@ final class OpenDatabase implements AutoCloseable {
       if (files.setForeignLogAside().orElse(null) instanceof Path aside) {
         warn.accept("the log beside " + file + " was of another copy, and is now " + aside);
       }
+      int lost = files.lostCommits(PAGE_BYTES);
+      if (lost > 1) {
+        warn.accept(
+            "the log of the store "
+                + file
+                + " is damaged, and its last "
+                + lost
+                + " saves are lost, except what other members hold");
+      }
       Properties options = new Properties();
       options.setProperty("jdbc.get_generated_keys", "false");
       connection = JDBC.createConnection(JDBC.PREFIX + files.uri(), options);
-      OpenDatabase opened = new OpenDatabase(file, files, connection, random, warn);
+      OpenDatabase opened = new OpenDatabase(file, files, connection, random);
       opened.setUp();
       return opened;
     } catch (IOException | SQLException | StorageFailure e) {
@@ -113,23 +114,6 @@ final class OpenDatabase implements AutoCloseable {
     usedPages = usedPages();
   }
 
-  /** SQLite takes the first damaged frame for the end of the log. */
-  private void reportLostCommits() throws IOException, SQLException {
-    try (Statement statement = connection.createStatement();
-        ResultSet row = statement.executeQuery("PRAGMA wal_checkpoint")) {
-      int lost =
-          row.next() && row.getLong(2) >= 0 ? files.commitsBeyond(row.getLong(2), PAGE_BYTES) : 0;
-      if (lost > 1) {
-        warn.accept(
-            "the log of the store "
-                + disk
-                + " is damaged, and its last "
-                + lost
-                + " saves are lost, except what other members hold");
-      }
-    }
-  }
-
   /** Whether it found the file as that earlier connection had left it. */
   boolean follows(OpenDatabase earlier) {
     return foundMark == earlier.mark;
@@ -142,10 +126,6 @@ final class OpenDatabase implements AutoCloseable {
   private @Nullable SQLException tryNewLog() throws IOException {
     hasOwnLog = false;
     try {
-      if (!hasCheckedLog) {
-        reportLostCommits();
-        hasCheckedLog = true;
-      }
       // All unmarked files are alike, so the first mark goes into the file itself.
       do {
         // A log that begins empty only grows, so an earlier copy of it is known by its size.

@@ -12,6 +12,7 @@ import harrow.protocol.api.Priority;
 import harrow.protocol.store.Limits;
 import harrow.protocol.store.Refusal;
 import harrow.protocol.store.Will;
+import harrow.testing.OpenBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -212,6 +213,18 @@ class DiskTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aDamagedLogIsReportedAndATornOneIsNot(boolean isTorn) throws IOException {
+    Node node = crashAndSpoilTheLog(isTorn);
+    assertThat(node.values()).doesNotContainKey("e");
+    assertThat(node.warnings).hasSize(isTorn ? 0 : 1).allMatch(it -> it.contains("are lost"));
+  }
+
+  @Test
+  @OpenBug(id = "B962", failsWith = "a later save")
+  void aDamagedLogCostsOnlyTheSaveThatItTouches() throws IOException {
+    assertThat(crashAndSpoilTheLog(false).values()).as("a later save").containsKey("e");
+  }
+
+  private Node crashAndSpoilTheLog(boolean isTorn) throws IOException {
     Node node = camp.node("crashed");
     List.of("a", "b", "c", "d", "e").forEach(key -> node.put(key, "v"));
     Path log = node.file().resolveSibling(node.file().getFileName() + "-wal");
@@ -222,8 +235,6 @@ class DiskTest {
     Files.write(node.file(), file);
     Files.write(log, frames);
     node.start();
-
-    assertThat(node.values()).doesNotContainKey("e");
-    assertThat(node.warnings).hasSize(isTorn ? 0 : 1).allMatch(it -> it.contains("are lost"));
+    return node;
   }
 }
