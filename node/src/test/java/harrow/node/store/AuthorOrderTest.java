@@ -208,4 +208,41 @@ class AuthorOrderTest extends KeptCamp {
     camp.settle();
     assertThat(told(bo)).contains("2").as("the author's order").isSorted();
   }
+
+  @Test
+  void whatWasGivenUpComesBeforeAnyFurtherMessageOnceItsHolderIsBack() {
+    List<String> orders = sendMany(ana, "go", 300);
+    giveUpAllBefore("news");
+    deliver(ana, send(ana, "cancel"), bo);
+    assertThat(told(bo)).containsExactly("news");
+    camp.settle();
+    assertThat(told(bo)).hasSize(302).containsSequence(orders).endsWith("cancel");
+
+    deliver(ana, send(ana, "next"), bo);
+    assertThat(told(bo)).endsWith("next");
+  }
+
+  @Test
+  void andHoldsUpNoneIfItHasExpired() {
+    send(ana, "go", 5, "");
+    giveUpAllBefore("news");
+    deliver(ana, send(ana, "cancel"), bo);
+    camp.settle();
+    deliver(ana, send(ana, "next"), bo);
+    assertThat(told(bo)).containsSubsequence("news", "cancel", "next").contains("gap [ana]");
+  }
+
+  /** Bo is told that one alone, restarts, and has only just met its author again. */
+  private void giveUpAllBefore(String text) {
+    deliver(ana, send(ana, text), bo);
+    ana.kill();
+    meet(List.of(bo, cy), List.of());
+    camp.link(bo, cy);
+    camp.settle();
+    assertThat(told(bo)).containsExactly(text);
+    bo.kill();
+    List.of(ana, bo).forEach(Camp.Node::start);
+    meet(List.of(ana, bo, cy), List.of());
+    camp.link(ana, bo, cy);
+  }
 }

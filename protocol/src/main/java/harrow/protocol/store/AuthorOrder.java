@@ -31,7 +31,7 @@ final class AuthorOrder {
    */
   static final long READING_US = 10 * SECOND;
 
-  private record Waiting(Feed feed, PostStorage.Row row, boolean follows) {}
+  private record Waiting(Feed feed, PostStorage.Row row, Post post, boolean follows) {}
 
   /** The wait for one author's earlier messages. */
   private static final class Wait {
@@ -79,6 +79,7 @@ final class AuthorOrder {
   private final Arrivals arrivals;
   private final Omissions omissions;
   private final FarHolders farHolders;
+  final Overtaken overtaken;
 
   /** The time of each author's latest message that has been let through. */
   private final Map<String, Long> releasedUs = new HashMap<>();
@@ -109,6 +110,7 @@ final class AuthorOrder {
     this.omissions = omissions;
     this.farHolders = farHolders;
     rows = records.shelf.posts();
+    overtaken = new Overtaken(records.shelf, reach::view);
     feeds.all().forEach(feed -> releasedUs.merge(feed.author.name(), feed.releasedUs, Math::max));
     for (long key : rows.feedsWithWaiting()) {
       if (feeds.find(key) instanceof Feed feed) {
@@ -140,11 +142,11 @@ final class AuthorOrder {
       }
       return PostStorage.WAITING;
     }
-    return release(feed, post.timeUs(), unread);
+    return release(feed, post, unread);
   }
 
   /**
-   * Whether the message before it has been let through.
+   * Whether the messages before it have been let through.
    *
    * @param freedUs the time of the last that is about to be, or 0
    */
@@ -154,7 +156,7 @@ final class AuthorOrder {
     }
     long lastUs = Math.max(releasedUs(feed.author.name()), freedUs);
     if (post.timeUs() > lastUs) {
-      return post.previousUs() <= lastUs;
+      return post.previousUs() <= lastUs && overtaken.firstUs(feed.author.name()).isEmpty();
     }
     // It was given up for lost, and so the one before it may have been too.
     return post.previousUs() <= freedUs || hasArrival(post.previousUs());
@@ -176,7 +178,9 @@ final class AuthorOrder {
     return releasedUs.getOrDefault(author, 0L);
   }
 
-  private long release(Feed feed, long timeUs, boolean unread) {
+  private long release(Feed feed, Post post, boolean unread) {
+    long timeUs = post.timeUs();
+    overtaken.onFilled(feed.author.name(), post.previousUs(), timeUs);
     feed.releasedUs = Math.max(feed.releasedUs, timeUs);
     feeds.touch(feed);
     releasedUs.merge(feed.author.name(), timeUs, Math::max);
@@ -229,6 +233,9 @@ final class AuthorOrder {
           listing != null
               && listing.omittedAgeMs() != Listing.NONE_OMITTED
               && omissions.mayHaveBelonged(author, records.nowUs() - listing.omittedAgeMs() * MS);
+      if (listing != null && listing.whole()) {
+        overtaken.onListing(author, listing);
+      }
       stirred.add(author);
     }
   }
@@ -273,6 +280,9 @@ final class AuthorOrder {
                 && ((present && wait.unlistedUpToUs == 0)
                     || author.equals(self)
                     || (reach.isSteady() && !farHolders.mayHave(author))));
+    if (hasAll && present && wait.listing != null) {
+      overtaken.onAllGiven(author);
+    }
     boolean givesUp =
         hasAll
             && !present
@@ -283,7 +293,7 @@ final class AuthorOrder {
       hasAll = nowUs >= endUs;
     }
     if ((stirred.remove(author)
-            || (wait.feed != null && isNext(wait, releasedUs(author), wait.timeUs, hasAll)))
+            || (wait.feed != null && isNext(author, wait, releasedUs(author), wait.timeUs, hasAll)))
         && releaseSome(author, wait, hasAll)) {
       return nowUs;
     }
@@ -302,7 +312,8 @@ final class AuthorOrder {
               .mapToLong(each -> each.isFile() ? 0 : each.latestUs)
               .max()
               .orElse(0);
-      reach.polls.askAuthor(feed, wait.seq, releasedUs(author), latestUs);
+      reach.polls.askAuthor(
+          feed, wait.seq, overtaken.firstUs(author).orElse(releasedUs(author)), latestUs);
       wait.askUs = nowUs + wait.gapUs;
       wait.gapUs = Math.min(2 * wait.gapUs, LONGEST_GAP_US);
     }
@@ -314,13 +325,19 @@ final class AuthorOrder {
    *
    * @param hasAll whether this node has all that they have offered
    */
-  private static boolean isNext(Wait wait, long lastUs, long timeUs, boolean hasAll) {
-    if (!wait.wasPresent || timeUs <= wait.unlistedUpToUs || timeUs <= lastUs) {
+  private boolean isNext(String author, Wait wait, long lastUs, long timeUs, boolean hasAll) {
+    if (!hasAuthorsWord(wait, timeUs) || timeUs <= lastUs) {
       return hasAll;
     }
     return wait.listing instanceof Listing listing
         && listing.showsNoneBetween(lastUs, timeUs)
-        && ((listing.whole() && !wait.mayBeLeftOut) || hasAll);
+        && ((listing.whole() && !wait.mayBeLeftOut && overtaken.firstUs(author).isEmpty())
+            || hasAll);
+  }
+
+  /** Whether it is for the author to say what comes before that time. */
+  private static boolean hasAuthorsWord(Wait wait, long timeUs) {
+    return wait.wasPresent && timeUs > wait.unlistedUpToUs;
   }
 
   /** Returns whether it has stopped only to give other work its turn. */
@@ -337,19 +354,21 @@ final class AuthorOrder {
           }
           long freedUs = free.isEmpty() ? 0 : free.getLast().row.timeUs();
           more[0] = isBatch(free.size(), bytes[0]) || feed.inFlight.contains(row.seq());
-          boolean follows = follows(feed, HeldPost.of(feed, row).post(), freedUs);
+          Post post = HeldPost.of(feed, row).post();
+          boolean follows = follows(feed, post, freedUs);
           if (!more[0]
               && !follows
-              && !isNext(wait, Math.max(releasedUs(author), freedUs), row.timeUs(), hasAll)) {
+              && !isNext(
+                  author, wait, Math.max(releasedUs(author), freedUs), row.timeUs(), hasAll)) {
             more[0] = true;
             wait.feed = feed;
             wait.seq = row.seq();
             wait.timeUs = row.timeUs();
           }
           bytes[0] += more[0] ? 0 : row.bytes().length;
-          return !more[0] && free.add(new Waiting(feed, row, follows));
+          return !more[0] && free.add(new Waiting(feed, row, post, follows));
         });
-    free.forEach(this::letThrough);
+    free.forEach(each -> letThrough(each, wait));
     if (!more[0]) {
       waits.remove(author);
     } else if (wait.feed != null && wait.listing != null && wait.timeUs > wait.listing.upToUs()) {
@@ -364,12 +383,20 @@ final class AuthorOrder {
     return messages >= Posts.BATCH_ROWS || bytes >= Posts.BATCH_BYTES;
   }
 
-  private void letThrough(Waiting message) {
-    if (!message.follows) {
-      beforeHole.accept(message.feed.author.name());
-    }
+  private void letThrough(Waiting message, Wait wait) {
+    String author = message.feed.author.name();
     PostStorage.Row row = message.row;
-    rows.place(row.feed(), row.seq(), release(message.feed, row.timeUs(), row.unread()));
+    if (!message.follows) {
+      beforeHole.accept(author);
+    }
+    long previousUs = message.post.previousUs();
+    if (!message.follows && !hasAuthorsWord(wait, row.timeUs()) && !author.equals(self)) {
+      overtaken.onOutOfReach(author);
+      if (previousUs > releasedUs(author) && previousUs < row.timeUs()) {
+        overtaken.add(author, releasedUs(author), previousUs);
+      }
+    }
+    rows.place(row.feed(), row.seq(), release(message.feed, message.post, row.unread()));
     if (row.dueUs() < records.nowUs() + READING_US / 50) {
       long leftUs = HeldPost.of(message.feed, row).leftUs(records.nowUs());
       rows.rewrite(

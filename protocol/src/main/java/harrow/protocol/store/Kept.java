@@ -267,6 +267,7 @@ public final class Kept {
       }
       live.beforeCommit();
       loaded.posts.parity.save();
+      loaded.posts.order.overtaken.save();
       changed |= loaded.posts.feeds.save();
       changed |= loaded.posts.arrivals.save();
       changed |= loaded.receipts.save();

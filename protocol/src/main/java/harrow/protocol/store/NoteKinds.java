@@ -19,6 +19,7 @@ public final class NoteKinds {
   static final int PROVISIONAL = 18;
   static final int LOSS = 19;
   static final int PARITY = 20;
+  static final int OVERTAKEN = 21;
 
   // What readers have had.
   static final int CONSUMER = 10;
