@@ -6,6 +6,6 @@
 
 **Cause.** Since B922 a session knows the copies of unanswered publications, but it cannot know those of answered ones.
 
-**Fix.** Once a connection has passed on what may be a copy, it passes on the later copies of QoS 1 too. One of QoS 2 still comes once, so "go" at QoS 1 can follow "cancel" at QoS 2, as at any broker: MQTT orders only within a QoS.
+**Fix.** Once a session has passed on what may be a copy, it passes on the later copies of QoS 1 too. A first form remembered that only for the connection, and a tester broke it with a second break. One of QoS 2 still comes once, so "go" at QoS 1 can follow "cancel" at QoS 2, as at any broker: MQTT orders only within a QoS.
 
 **Test.** `RestartsTest.aCopyWhosePubackWasLostIsFollowedByItsSuccessor`.

@@ -25,12 +25,6 @@ final class Publisher {
    */
   private boolean refusing;
 
-  /**
-   * It has passed on what may be a second copy, whose PUBACK was lost. The copies after that go
-   * again too, or subscribers would hear the earlier publication last.
-   */
-  private boolean repeating;
-
   Publisher(Connection connection, Session session, Subscriber subscriber, Broker broker) {
     this.connection = connection;
     this.session = session;
@@ -71,12 +65,12 @@ final class Publisher {
     Consumer<Verdict> answer = verdict -> answer(publication.qos(), packetId, verdict);
     if (session.open.get(packetId) instanceof Session.Open first
         && first.content() == content
-        && ((again && !repeating) || publication.qos() == 2)) {
+        && ((again && !session.repeating) || publication.qos() == 2)) {
       // A second copy gets the answer of the first (MQTT-4.3.3-10).
       broker.outbox(session.clientId).add(publication, first.verdict(), answer);
       return;
     }
-    repeating |= again && publication.qos() == 1;
+    session.repeating = again && (session.repeating || publication.qos() == 1);
     var open = new Session.Open(content, new CompletableFuture<>());
     session.open.put(packetId, open);
     var _ =

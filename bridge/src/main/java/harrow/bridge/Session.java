@@ -28,6 +28,12 @@ final class Session {
   /** By packet id, its publications that have had no PUBACK, or at QoS 2 no PUBREL. */
   final Map<Integer, Open> open = new HashMap<>();
 
+  /**
+   * It has passed on what may be a second copy, whose PUBACK was lost. The copies after that go
+   * again too, or subscribers would hear the earlier publication last.
+   */
+  boolean repeating;
+
   final Postponed postponed = new Postponed();
 
   private Runnable whenFull = () -> {};

@@ -37,6 +37,18 @@ class RestartsTest extends Rig {
   }
 
   @Test
+  void evenIfThatComesOnALaterConnection() {
+    say(STORED + "3206 000167 0001 31" + "3206 000167 0002 32");
+    sent.getFirst().outcome().complete(STABLE);
+    channel.close();
+    connect(STORED + "3a06 000167 0001 31");
+    confirmAll();
+    channel.close();
+    connect(STORED + "3a06 000167 0002 32");
+    assertThat(sent.getLast().body()).isEqualTo("2");
+  }
+
+  @Test
   void anEqualPublicationUnderAnAnsweredPacketIdIsNoSecondCopy() {
     say(STORED + "3206 000167 0001 31");
     confirmAll();
