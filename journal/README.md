@@ -107,6 +107,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [Real processes: cuts, delay and many machines](real-process-lab.md)
 - [Checking every delivery without keeping it](condensed-checking.md)
 - [A stricter judge](stricter-judge.md)
+- [Older tests that were changed](changed-tests.md)
 - [Telling worse from unlucky in the lab's tests](worse-or-unlucky.md)
 - [Draws for the tests of `protocol` and `security`](test-draws.md)
 - [Real-time tests that failed by chance](tests-by-chance.md)
@@ -190,12 +191,17 @@ The reports of the large runs are in [results/](results).
 - [B233](bugs/B233-name-not-followed.md): a peer's name is not followed to its other addresses
 - [B235](bugs/B235-fade-before-full-queues.md): a fade that is followed at once by full queues ends a view
 - [B252](bugs/B252-two-addresses-take-the-cookies.md): junk from two addresses takes all the cookies
+- [B273](bugs/B273-normal-waits-behind-bulk.md): a long `normal` send waits behind another group's `bulk`
+- [B276](bugs/B276-costly-exchange-of-revocations.md): sides exchange many times the revocations in which they differ
+- [B277](bugs/B277-false-news-costs-traffic.md): false news of the uplink doubles an idle node's traffic
 - [B300](bugs/B300-late-behind-nat.md): views are late behind NAT
 - [B301](bugs/B301-crawl-behind-nat.md): a group crawls behind NAT
+- [B330](bugs/B330-a-metered-day-costs-too-much.md): a metered day costs over 10 MB
 - [B431](bugs/B431-no-clock-before-the-split.md): no clock before the split
 - [B432](bugs/B432-reissued-device-is-owed-nothing.md): reissued device is owed nothing
 - [B435](bugs/B435-time-switched-off.md): time switched off
 - [B437](bugs/B437-value-under-a-revoked-one.md): value under a revoked one
+- [B520](bugs/B520-issued-again-without-its-store.md): issuing a device again abandons what only it holds
 - [B521](bugs/B521-rollback-revokes-too-little.md): a restored deputy, or an authority whose whole disk was rolled back, revokes too little
 - [B522](bugs/B522-asking-breaks-two-figures.md): asking before trusting breaks two figures
 - [B545](bugs/B545-starved-root.md): a starved root keeps its group behind
@@ -205,6 +211,7 @@ The reports of the large runs are in [results/](results).
 - [B734](bugs/B734-signed-again-loses-its-place.md): a message that is signed again loses its place and its receipts
 - [B740](bugs/B740-restored-disk-fires-a-will.md): a restored disk fired a discarded will
 - [B748](bugs/B748-author-past-its-share.md): an author past twice its share overflows newcomers
+- [B780](bugs/B780-kept-message-leaves-a-device-out.md): a kept message leaves out a device that first joined on the other side
 - [B783](bugs/B783-one-members-word.md): in a view of two, a list is complete on one member's word (no fix exists)
 - [B784](bugs/B784-false-listing.md): a device that a stolen member has listed is named as missing
 - [B785](bugs/B785-one-name-for-two-nodes.md): `netcheck` does not miss the second node of one name (no fix exists)
@@ -218,17 +225,27 @@ The reports of the large runs are in [results/](results).
 - [B840](bugs/B840-default-hold-waited-in-vain.md): under lasting overload, a send waited all its 30 s to be refused
 - [B842](bugs/B842-false-list-released-min-members.md): a false root releases a `min_members` send
 - [B849](bugs/B849-slow-cores-fall-behind.md): large, busy groups fall behind on slow cores
+- [B878](bugs/B878-later-verdicts.md): verdicts come later than their tests ask
 - [B879](bugs/B879-a-large-bucket-passes-for-a-wide-uplink.md): a shaper's large bucket passed for a wide uplink
 - [B881](bugs/B881-leavers-dial-across-the-uplinks.md): a mass leave on long paths ended unconfirmed
+- [B962](bugs/B962-damaged-log.md): a damaged log undid saves without a word
 - [B967](bugs/B967-damaged-signature-of-a-run.md): a damaged message keeps those before it from being passed on
-- [B970](bugs/B970-author-hangs-in-mid-view.md): an author whose disk hangs in mid-view is waited for
 - [B994](bugs/B994-newcomer-gets-a-needless-gap.md): after a reboot, a newcomer gets a gap for older messages (open if no member knows better)
 - [B995](bugs/B995-gap-comes-early.md): a gap comes before the lacking message has expired
-- [B1000](bugs/B1000-visitor-releases-a-send.md): a visitor releases `pub --min-members` (open for one that comes later)
+- [B998](bugs/B998-commands-wait-for-a-frozen-node.md): commands wait for ever at a frozen node
 - [B1021](bugs/B1021-next-deputy-spares-a-lost-device.md): appointing the next deputy first kept a lost device owed
 - [B1023](bugs/B1023-stamp-freezes-a-key.md): a stamp far ahead freezes a key
 - [B1024](bugs/B1024-unproved-names.md): a member can send under another's name
+- [B1085](bugs/B1085-one-lost-question-lets-a-revoked-device-in.md): one lost question let a revoked device in
 - [B1112](bugs/B1112-a-pipe-swallows-kept-messages.md): a stopped pipeline lost the kept messages in its pipe
+- [B1124](bugs/B1124-upgraded-authority-forgets-a-loss.md): an upgraded authority forgot a loss
+- [B1201](bugs/B1201-stop-at-a-slow-disk.md): a stop leaves a request at a slow disk unanswered
+- [B1231](bugs/B1231-talk-apart-and-resign.md): no gap comes for a device that talks apart and then resigns
+- [B1260](bugs/B1260-authority-opens-every-store.md): the authority's key opened the store of a key that never left its device
+- [B1261](bugs/B1261-lower-generation-is-deaf.md): a device under a lower generation gets no kept messages
+- [B1262](bugs/B1262-relay-revoked-with-a-device.md): a revocation did not cross a relay that was revoked with it
+- [B1290](bugs/B1290-a-guest-holds-a-roll-call.md): a guest holds roll calls up for eight seconds
+- [B1320](bugs/B1320-order-after-two-freezes.md): an author's order breaks in a merge after two freezes
 
 ### Ended by receipts, the register or the store
 
@@ -263,7 +280,6 @@ Their pages were written while they were open.
 - [B15](bugs/B15-no-rejoin-after-restart.md): after a polite restart of the node, no client rejoined its groups
 - [B16](bugs/B16-ca-destroys-files.md): `ca init` emptied a ledger, and two commands at once overwrote keys
 - [B17](bugs/B17-expired-hold.md): a held send went out long after its `hold_ms`
-- [B17](bugs/B17-held-send-outlives-client.md): a held send went out after its sender had gone
 - [B18](bugs/B18-sated-flush.md): when the memory ration ended a view, connected members missed messages
 - [B19](bugs/B19-left-out-of-order.md): messages followed a `left`
 - [B20](bugs/B20-socket-replaces-fifo.md): `--socket` at a FIFO deleted it
@@ -291,7 +307,6 @@ Their pages were written while they were open.
 - [B43](bugs/B43-revoked-parent.md): revoking a group's root stopped the group for 8 s or more
 - [B44](bugs/B44-local-impostor.md): another user of the machine could pose as the node, or get onto its socket
 - [B45](bugs/B45-commands-escape.md): the commands passed others' escape sequences to the terminal
-- [B45](bugs/B45-labels-on-the-wire.md): a peer's label wrote on the operator's terminal
 - [B46](bugs/B46-any-password.md): a bridge that listened beyond loopback took any password
 - [B47](bugs/B47-suites-disagree.md): the two suites judged a signature differently
 - [B48](bugs/B48-false-root-keeps-key.md): a false root keeps a dead member's key in use
@@ -364,6 +379,7 @@ Their pages were written while they were open.
 - [B137](bugs/B137-first-word.md): a first word on an address did not replace an outdated one
 - [B138](bugs/B138-rivals-view.md): a leave was confirmed while a rival root's view that listed the leaver was in use
 - [B139](bugs/B139-leave-after-merge.md): a root leaves just after a merge, and its site-mate makes a view of itself alone
+- [B140](bugs/B140-forgotten-revocation.md): a node that restarts with an empty disk shares a key with a revoked device that it meets first
 - [B141](bugs/B141-memory-changed-under-the-node.md): revocations were lost when `memory` changed under a running node
 - [B142](bugs/B142-announce-stops-at-the-first.md): at a node with a full disk, only the first of several revocations was handed over
 - [B143](bugs/B143-hold-across-a-suspend.md): a held send outlived its `hold_ms` while the laptop was suspended
@@ -461,6 +477,7 @@ Their pages were written while they were open.
 - [B251](bugs/B251-outrun-in-many-groups.md): groups that shared a link which had slowed each ran far ahead of it
 - [B253](bugs/B253-delivered-will-sent-again.md): a stop sent a delivered will again, after its client was back
 - [B254](bugs/B254-guessed-address-fails-netcheck.md): `netcheck` failed on an address that was dialled only for a supposed twin
+- [B302](bugs/B302-fade-onto-a-longer-route.md): a fade that ends on a longer route ends a link's views
 - [B400](bugs/B400-holes-closed-by-a-bound.md): a burst in two priorities was partly lost, and signed for
 - [B401](bugs/B401-receipts-of-96-ranges.md): receipts never named a device that had the message
 - [B402](bugs/B402-overwritten-beyond-the-share.md): overwritten values never reached a later member
@@ -491,6 +508,11 @@ Their pages were written while they were open.
 - [B427](bugs/B427-detour-without-a-link.md): nothing crossed a newcomer or a full disk that was the only way
 - [B428](bugs/B428-no-fetch-without-a-client.md): a kept message expired beside a node without a client
 - [B429](bugs/B429-faults-of-the-store-fixes.md): ten faults that the store's fixes brought
+- [B430](bugs/B430-long-off-after-a-fast-clock.md): long off after a fast clock
+- [B433](bugs/B433-replacement-from-an-emptied-disk.md): replacement from an emptied disk
+- [B434](bugs/B434-order-from-an-emptied-disk.md): order from an emptied disk
+- [B436](bugs/B436-no-gap-after-seven-days.md): no gap after seven days
+- [B438](bugs/B438-kept-send-moves-the-clock.md): kept send moves the clock
 - [B440](bugs/B440-sent-is-taken-for-had.md): a kept message that was only written to a socket counted as had
 - [B441](bugs/B441-follower-loses-the-live-copy.md): a follower never got a stable message that its disk did not take
 - [B442](bugs/B442-live-message-comes-again-as-kept.md): a message came live and again as `kept`
@@ -524,6 +546,8 @@ Their pages were written while they were open.
 - [B489](bugs/B489-netcheck-blames-the-relay.md): `netcheck --group` blamed a relay
 - [B490](bugs/B490-leave-with-a-will-unconfirmed.md): a leave with a will was never confirmed
 - [B491](bugs/B491-paused-receiver-dates-late.md): a paused receiver dated a message by the end of its pause
+- [B492](bugs/B492-restored-disk-repeats-a-leave.md): a disk that is put back repeats its leave
+- [B493](bugs/B493-doubt-ends-with-its-holders.md): the doubt about an unfinished list ends with those who had it
 - [B500](bugs/B500-restarted-node-trusts-first.md): a restarted node sends to a revoked device, beside a node that knows
 - [B501](bugs/B501-returning-node-trusts-first.md): a node that comes back into range talks with a revoked device
 - [B502](bugs/B502-only-peer-hides-its-revocation.md): an only peer hides its revocation on one local network
@@ -544,8 +568,9 @@ Their pages were written while they were open.
 - [B517](bugs/B517-killed-init.md): a killed `ca init` can be neither used nor repeated
 - [B518](bugs/B518-second-copy-not-made-again.md): the second copy of the revocations is not made again
 - [B519](bugs/B519-deputy-is-not-told.md): a deputy is not told that its revocation misses
-- [B520](bugs/B520-issued-again-without-its-store.md): issuing a device again abandons what only it holds
 - [B523](bugs/B523-list-stuck-after-a-heal.md): after most heals, the list of the missing stayed incomplete
+- [B524](bugs/B524-original-misses-its-copy.md): an authority does not revoke what its copy has issued
+- [B525](bugs/B525-short-absence-skips-the-asking.md): a node that was alone for under 5 s does not ask for revocations
 - [B540](bugs/B540-slow-wifi.md): on slow Wi-Fi no site was found, and the uplinks collapsed
 - [B541](bugs/B541-starved-window.md): a starved node was sent far less than it could take
 - [B542](bugs/B542-sealed-again-and-again.md): under overload each view sealed the whole backlog again
@@ -582,7 +607,10 @@ Their pages were written while they were open.
 - [B610](bugs/B610-restart-discards-sessions.md): a restart of the bridge discarded stored sessions
 - [B611](bugs/B611-stored-session-undoes-a-leave.md): a stored session undid `harrow leave`
 - [B612](bugs/B612-local-topic-with-a-group-value.md): a local topic ended on a stale value from the group
+- [B613](bugs/B613-bridge-without-state.md): without `--state`, a restart of the bridge loses kept messages
+- [B614](bugs/B614-local-topics-wait-for-the-node.md): local topics do not work until the bridge has first reached its node
 - [B615](bugs/B615-view-of-a-frozen-node.md): `$harrow/views` stayed whole while the node was frozen
+- [B616](bugs/B616-session-files-repeat-payloads.md): each session's file has its own copy of every payload
 - [B617](bugs/B617-faults-of-the-session-fixes.md): the fixes of MQTT sessions lost, reordered and repeated messages
 - [B630](bugs/B630-typed-text-becomes-a-label.md): typed text became a sender and an urgency
 - [B631](bugs/B631-double-tap-deletes-a-line.md): a double tap deleted an unsent line
@@ -611,14 +639,27 @@ Their pages were written while they were open.
 - [B665](bugs/B665-go-after-cancel.md): A follower that was behind got an expired "go" after its "cancel"
 - [B667](bugs/B667-cursor-names-too-few-feeds.md): After a full disk, a follower was told most live messages again
 - [B668](bugs/B668-inboxes-fill-the-heap.md): Clients' records of kept messages filled the heap
+- [B669](bugs/B669-two-failing-disks.md): Two failing disks hold up a third member
 - [B690](bugs/B690-belong-is-never-answered.md): `belong` was never answered on a device that already belonged
 - [B691](bugs/B691-old-leave-is-repeated.md): a device repeated an old leave, though its later join was on its disk
+- [B692](bugs/B692-doubt-outlasts-a-resignation.md): lists stayed incomplete for good after a resignation
 - [B693](bugs/B693-pub-at-an-earlier-node.md): `pub` at an earlier node counted a visitor
+- [B694](bugs/B694-newcomer-ends-the-doubt.md): a short list is called complete once a newcomer joins
+- [B695](bugs/B695-leave-noted-by-a-stale-member.md): a leave that only a stale member noted is undone by a restart
 - [B696](bugs/B696-double-tap-picks-the-next-group.md): a double tap on a group opened the next one
 - [B697](bugs/B697-restart-locks-invited-people-out.md): a restart of the page locked invited people out of a group
 - [B698](bugs/B698-send-ignored-behind-a-photo.md): a second Send was ignored while a photo was prepared
 - [B699](bugs/B699-tabs-upload-one-photo.md): every tab uploaded the same photo
+- [B701](bugs/B701-thin-uplink-does-not-ask.md): a node with company on a thin uplink does not ask for revocations
+- [B702](bugs/B702-unvetted-attachment.md): a tampered device can attach unvetted just after another was admitted
+- [B703](bugs/B703-late-stop-on-a-slow-disk.md): SIGTERM takes over 5 s on a slow disk
+- [B704](bugs/B704-quick-reconnection-gets-no-gap.md): a quick reconnection without a position gets no gap
 - [B706](bugs/B706-second-tab-erases-a-draft.md): typing in a second tab erased the lasting copy of the first tab's draft
+- [B707](bugs/B707-read-lines-count-again.md): read lines of a resumed group count as unread
+- [B730](bugs/B730-older-value-past-a-revoked-one.md): an older value returns past one that a revoked device overwrote
+- [B731](bugs/B731-outsider-gets-go-after-cancel.md): a device outside the view gets a message after its replacement
+- [B732](bugs/B732-emptied-outsider-fetches-nothing.md): a device with an emptied disk and no client fetches nothing
+- [B733](bugs/B733-outsider-stays-full.md): a device outside the view goes on calling its disk full
 - [B741](bugs/B741-order-given-up-too-soon.md): an author's order was given up too soon
 - [B742](bugs/B742-outsider-has-no-order.md): a follower outside the view stalled, or lost the order
 - [B743](bugs/B743-tombstone-of-another-block.md): a replaced message returned after a reissue
@@ -628,7 +669,6 @@ Their pages were written while they were open.
 - [B747](bugs/B747-consumers-repeats-and-gaps.md): needless repeats and gaps for a consumer
 - [B749](bugs/B749-dated-sends.md): a dated kept send lived too long, or left no tombstone
 - [B750](bugs/B750-refused-claim-fires.md): a refused claim fired its will
-- [B780](bugs/B780-kept-message-leaves-a-device-out.md): a kept message leaves out a device that first joined on the other side
 - [B781](bugs/B781-reissued-device-is-never-missed.md): a device that outlasts its deputy is never missed
 - [B782](bugs/B782-join-that-nobody-saw.md): a join that no member saw never spreads
 - [B787](bugs/B787-two-ways-for-a-client-to-fail.md): `pub` of many lines dies, and a join of a huge name hangs
@@ -638,7 +678,9 @@ Their pages were written while they were open.
 - [B810](bugs/B810-second-appoint-ignores-its-arguments.md): after a kill, `ca appoint` ignored its arguments, and `ca issue` left half a device
 - [B811](bugs/B811-high-generation-stops-the-leap.md): one high `--generation` made later restores revoke too little
 - [B812](bugs/B812-no-asking-over-tcp.md): where UDP is blocked, a node did not ask its relay for revocations
+- [B814](bugs/B814-leaves-crowded-out.md): in a merge, a member can crowd out a leaver's signature
 - [B818](bugs/B818-restored-grant-is-deaf.md): a grant from a restored authority made a device deaf
+- [B819](bugs/B819-many-revocations-are-slow.md): the last of a deputy's revocations took 17 s to reach the node
 - [B820](bugs/B820-outsider-is-not-vetted.md): a revoked device without a client fetched kept messages unvetted
 - [B841](bugs/B841-paused-member-used-a-leavers-key.md): a member that had been paused sent under a leaver's key
 - [B843](bugs/B843-marker-numbered-ahead.md): a root could lift a member's hold with a marker that it had numbered beforehand
@@ -670,6 +712,7 @@ Their pages were written while they were open.
 - [B908](bugs/B908-bridge-exits-beside-a-stopping-node.md): the bridge exited if it started while its node was stopping
 - [B909](bugs/B909-clearing-shown-as-the-value.md): a clearing was shown just like its value
 - [B910](bugs/B910-line-behind-a-frozen-node.md): a line behind a frozen node passed as fresh
+- [B911](bugs/B911-replaced-message-delivered-last.md): a keyed message was delivered after its replacement
 - [B912](bugs/B912-page-marks-the-newer-line.md): the page marked the newer line as replaced
 - [B913](bugs/B913-reused-packet-id.md): a publication under a reused packet id was confirmed and dropped
 - [B914](bugs/B914-will-in-memory.md): a will that a full disk had refused was lost, or went over a later connection
@@ -680,37 +723,7 @@ Their pages were written while they were open.
 - [B919](bugs/B919-session-present-after-a-leave.md): a session was called whole while the device was out of its group
 - [B920](bugs/B920-behind-a-full-session.md): what the fixes of B906 and B613 broke
 - [B921](bugs/B921-other-paths-in-the-bridge.md): five more paths round the fixes of the bridge and the page
-- [B140](bugs/B140-forgotten-revocation.md): a node that restarts with an empty disk shares a key with a revoked device that it meets first
-- [B434](bugs/B434-order-from-an-emptied-disk.md): order from an emptied disk
-- [B436](bugs/B436-no-gap-after-seven-days.md): no gap after seven days
-- [B438](bugs/B438-kept-send-moves-the-clock.md): kept send moves the clock
-- [B492](bugs/B492-restored-disk-repeats-a-leave.md): a disk that is put back repeats its leave
-- [B493](bugs/B493-doubt-ends-with-its-holders.md): the doubt about an unfinished list ends with those who had it
-- [B614](bugs/B614-local-topics-wait-for-the-node.md): local topics do not work until the bridge has first reached its node
-- [B616](bugs/B616-session-files-repeat-payloads.md): each session's file has its own copy of every payload
-- [B669](bugs/B669-two-failing-disks.md): Two failing disks hold up a third member
-- [B692](bugs/B692-doubt-outlasts-a-resignation.md): lists stayed incomplete for good after a resignation
-- [B694](bugs/B694-newcomer-ends-the-doubt.md): a short list is called complete once a newcomer joins
-- [B695](bugs/B695-leave-noted-by-a-stale-member.md): a leave that only a stale member noted is undone by a restart
-- [B701](bugs/B701-thin-uplink-does-not-ask.md): a node with company on a thin uplink does not ask for revocations
-- [B702](bugs/B702-unvetted-attachment.md): a tampered device can attach unvetted just after another was admitted
-- [B704](bugs/B704-quick-reconnection-gets-no-gap.md): a quick reconnection without a position gets no gap
-- [B707](bugs/B707-read-lines-count-again.md): read lines of a resumed group count as unread
-- [B730](bugs/B730-older-value-past-a-revoked-one.md): an older value returns past one that a revoked device overwrote
-- [B731](bugs/B731-outsider-gets-go-after-cancel.md): a device outside the view gets a message after its replacement
-- [B732](bugs/B732-emptied-outsider-fetches-nothing.md): a device with an emptied disk and no client fetches nothing
-- [B733](bugs/B733-outsider-stays-full.md): a device outside the view goes on calling its disk full
-- [B524](bugs/B524-original-misses-its-copy.md): an authority does not revoke what its copy has issued
-- [B525](bugs/B525-short-absence-skips-the-asking.md): a node that was alone for under 5 s does not ask for revocations
-- [B430](bugs/B430-long-off-after-a-fast-clock.md): long off after a fast clock
-- [B433](bugs/B433-replacement-from-an-emptied-disk.md): replacement from an emptied disk
-- [B613](bugs/B613-bridge-without-state.md): without `--state`, a restart of the bridge loses kept messages
-- [B703](bugs/B703-late-stop-on-a-slow-disk.md): SIGTERM takes over 5 s on a slow disk
-- [B814](bugs/B814-leaves-crowded-out.md): in a merge, a member can crowd out a leaver's signature
-- [B819](bugs/B819-many-revocations-are-slow.md): the last of a deputy's revocations took 17 s to reach the node
-- [B911](bugs/B911-replaced-message-delivered-last.md): a keyed message was delivered after its replacement
 - [B922](bugs/B922-left-in-the-bridge.md): what is left in the bridge
-- [B302](bugs/B302-fade-onto-a-longer-route.md): a fade that ends on a longer route ends a link's views
 - [B950](bugs/B950-caught-up-before-a-put.md): `caught_up` came without a value of the first view
 - [B951](bugs/B951-paused-node-blames-its-disk.md): a paused node blamed its disk
 - [B952](bugs/B952-will-put-alone-stays-home.md): a will that was put alone stayed home after a restart
@@ -723,21 +736,21 @@ Their pages were written while they were open.
 - [B959](bugs/B959-restored-credential-loses-its-key.md): a restored machine's replacement lost to what it replaced
 - [B960](bugs/B960-paused-receiver-revives-a-message.md): a paused node took an expired message for fresh
 - [B961](bugs/B961-order-after-a-stall.md): an author's order broke as its disk came back
-- [B962](bugs/B962-damaged-log.md): a damaged log undid saves without a word
 - [B963](bugs/B963-power-cut-after-a-restore.md): a power cut after a restore lost later saves
 - [B964](bugs/B964-acknowledgements-lost-in-a-stop.md): acknowledgements were lost in a stop
 - [B965](bugs/B965-raw-record-of-a-revoked-author.md): a revoked author's put came as a raw record
 - [B966](bugs/B966-gap-beside-an-addendum.md): a replacement got a gap for a message that it was given
 - [B968](bugs/B968-gap-behind-a-long-backlog.md): a long backlog raised a needless gap
 - [B969](bugs/B969-replaced-message-out-of-order.md): a replaced message was followed out of order
+- [B970](bugs/B970-author-hangs-in-mid-view.md): an author whose disk hangs in mid-view is waited for
 - [B990](bugs/B990-visitor-gets-a-rejoin-gap.md): a visitor's first join gets a `rejoin` gap
 - [B991](bugs/B991-old-list-is-called-complete.md): a status calls an old view's list complete
 - [B992](bugs/B992-gap-for-a-quick-return.md): a new member gets a gap for a calm leave and return
 - [B993](bugs/B993-missing-without-a-grant.md): a device that outlasts its deputy with fewer grants is missing for ever
 - [B996](bugs/B996-rebooted-witness-forgets.md): after its witness's reboot, a left-out device gets only a gap
 - [B997](bugs/B997-keyed-message-expires-unseen.md): a keyed message expires unseen, and no gap comes
-- [B998](bugs/B998-commands-wait-for-a-frozen-node.md): commands wait for ever at a frozen node
 - [B999](bugs/B999-pub-at-a-refused-node.md): `pub --keep` succeeds at a node that its peers refuse
+- [B1000](bugs/B1000-visitor-releases-a-send.md): a visitor releases `pub --min-members`
 - [B1020](bugs/B1020-unvetted-device-learns-who-belongs.md): a revoked device learned who belongs, while it was asked about
 - [B1022](bugs/B1022-restored-credential-is-deaf.md): a machine that was restored from before a reissue got no kept message
 - [B1050](bugs/B1050-starved-node-left-its-client-unread.md): a starved node left its own client's sends unread
@@ -751,7 +764,6 @@ Their pages were written while they were open.
 - [B1082](bugs/B1082-sure-of-a-dead-root.md): a new root did not wait for members that were still sure of the old
 - [B1083](bugs/B1083-a-wide-search-starves-the-others.md): one group's search kept the others' from a thin uplink
 - [B1084](bugs/B1084-orphans-go-back-to-leavers.md): orphans kept going back to members that had left
-- [B1085](bugs/B1085-one-lost-question-lets-a-revoked-device-in.md): one lost question let a revoked device in
 - [B1110](bugs/B1110-expired-local-topics-fill-the-room.md): expired local topics filled their room for good
 - [B1111](bugs/B1111-acks-lost-with-a-node.md): acknowledgements that were lost with a node were never made again
 - [B1113](bugs/B1113-a-bridge-that-ends-saves-nothing.md): a bridge that ended by itself saved nothing
@@ -765,3 +777,9 @@ Their pages were written while they were open.
 - [B1121](bugs/B1121-a-followers-live-copies-out-of-place.md): a follower's live copies came out of their place
 - [B1122](bugs/B1122-mqtt-shows-a-clearing-as-the-value.md): MQTT subscribers got a clearing as the value
 - [B1123](bugs/B1123-sub-ends-with-its-first-join.md): `sub` ended if its node stopped during a first join
+- [B1200](bugs/B1200-overtaken-a-second-time.md): a message that had been given up was overtaken again beside its author
+- [B1230](bugs/B1230-gap-just-before-an-addendum.md): a gap came just before an addendum, and "cancel" before "go"
+- [B1232](bugs/B1232-backup-vouches-for-silence.md): a device came back from a backup without a gap
+- [B1350](bugs/B1350-a-copy-undoes-a-later-order.md): after a lost PUBACK, a subscriber heard "go, cancel, go"
+- [B1351](bugs/B1351-revoked-author-unmarked.md): `get` and a piped `sub` did not mark a revoked author
+- [B1352](bugs/B1352-keyed-after-its-replacement.md): an MQTT subscriber got a keyed message after its replacement
