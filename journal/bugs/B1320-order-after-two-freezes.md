@@ -6,4 +6,4 @@
 
 **Cause.** Not traced. The earlier ones were still open sends of the old view, and the second member had yet to install the new one. No fix was tried.
 
-**Test.** `HuntTest.anAuthorsOrderOutlastsTwoFreezes`, which is expected to fail.
+**Test.** `HuntTest.anAuthorsOrderOutlastsTwoFreezes`. Its seed has passed since the fix of B1200, but that is not proved to have been the cause, so the bug stays listed.

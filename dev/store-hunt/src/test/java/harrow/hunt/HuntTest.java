@@ -2,7 +2,6 @@ package harrow.hunt;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harrow.testing.OpenBug;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -29,7 +28,6 @@ class HuntTest {
   }
 
   @Test
-  @OpenBug(id = "B1320", failsWith = "OUT_OF_ORDER")
   void anAuthorsOrderOutlastsTwoFreezes() {
     everyPromiseIsKept(1332);
   }
