@@ -41,13 +41,22 @@ class VersionTest {
     byte[] refusal = bob.hear(0, ann, initiation(6, annsHello(6, 6))).take();
 
     assertThat(bob.refusals).containsExactly(Reach.OTHER_VERSION);
-    assertThat(refusal).endsWith(Packets.REASON_OTHER_VERSION, 7);
-    assertThat(Packets.readInt(ann.dial(0, bob), PAYLOAD + Short.BYTES)).isEqualTo(7);
+    assertThat(refusal).endsWith(Packets.REASON_OTHER_VERSION, 8);
+    assertThat(Packets.readInt(ann.dial(0, bob), PAYLOAD + Short.BYTES)).isEqualTo(8);
+  }
+
+  @Test
+  void versionSevenIsRefused() {
+    byte[] dial =
+        annsNoise().initiate(Arrays.copyOf(annsHello(7, 7), 400), Entropy.seeded(9)).message();
+
+    assertThat(bob.hear(0, ann, packetOf(dial)).take()).endsWith(Packets.REASON_OTHER_VERSION, 8);
+    assertThat(bob.refusals).containsExactly(Reach.OTHER_VERSION);
   }
 
   @Test
   void aRangeWithoutOursIsRefused() {
-    bob.hear(0, ann, initiation(7, annsHello(8, 9)));
+    bob.hear(0, ann, initiation(8, annsHello(9, 10)));
 
     assertThat(bob.refusals).containsExactly(Reach.OTHER_VERSION);
   }
@@ -59,7 +68,7 @@ class VersionTest {
     byte[] response = bob.hear(0, ann, packetOf(later.message())).take();
 
     assertThat(complete(later, response).flatMap(Hello::parse).map(Hello::versions))
-        .contains(new Versions(7, 7));
+        .contains(new Versions(8, 8));
   }
 
   @Test
@@ -88,9 +97,9 @@ class VersionTest {
   void aRangeThatIsNarrowedOnTheWayFailsTheHandshake() {
     Noise.Initiator later = annsNoise().initiate(laterHello(), Entropy.seeded(9));
     byte[] message = later.message();
-    int newestAt = Noise.INITIATION_OVERHEAD_BYTES + annsHello(7, 9).length - 1;
+    int newestAt = Noise.INITIATION_OVERHEAD_BYTES + annsHello(8, 9).length - 1;
     assertThat(message[newestAt]).isEqualTo((byte) 9);
-    message[newestAt] = 7;
+    message[newestAt] = 8;
     byte[] packet = packetOf(message);
 
     byte[] response = bob.hear(0, ann, packet).take();
@@ -102,27 +111,27 @@ class VersionTest {
   @Test
   void theRangeIsFoundBehindAnUnknownExtension() {
     byte[] hello =
-        new Writer(0).raw(annsHello(7, 7)).raw(new byte[] {99, 2, 0, 1, 1, 1, 9}).toBytes();
+        new Writer(0).raw(annsHello(8, 8)).raw(new byte[] {99, 2, 0, 1, 1, 1, 9}).toBytes();
 
-    assertThat(Hello.parse(hello).map(Hello::versions)).contains(new Versions(7, 9));
+    assertThat(Hello.parse(hello).map(Hello::versions)).contains(new Versions(8, 9));
     assertThat(Hello.parse(Arrays.copyOf(hello, hello.length - 1))).isEmpty();
   }
 
   @Test
   void aRefusalOfAnotherVersionIsNamedAndEndsNoDial() {
     byte[] initiation = ann.dial(0, bob);
-    byte[] ofVersionSix =
+    byte[] ofVersionSeven =
         ByteBuffer.allocate(REFUSAL_VERSION + 1)
             .put(Packets.REFUSAL)
             .put(initiation, INITIATION_NOISE, Packets.ECHO_BYTES)
             .put(Packets.REASON_OTHER_VERSION)
-            .put((byte) 6)
+            .put((byte) 7)
             .array();
-    byte[] ofALaterVersion = ofVersionSix.clone();
+    byte[] ofALaterVersion = ofVersionSeven.clone();
     ofALaterVersion[Packets.ANSWER_BODY] = Packets.REASON_OTHER_AUTHORITY;
     ofALaterVersion[REFUSAL_VERSION] = LATER;
 
-    ann.hear(1, bob, ofVersionSix).hear(1, bob, ofALaterVersion);
+    ann.hear(1, bob, ofVersionSeven).hear(1, bob, ofALaterVersion);
     ann.hear(2, bob, bob.hear(1, ann, initiation).take());
 
     assertThat(ann.refusals).containsExactly(Reach.OTHER_VERSION, Reach.OTHER_VERSION);
@@ -157,14 +166,14 @@ class VersionTest {
         .encode(0);
   }
 
-  /** It speaks versions 7 to 9, and has an extension that this build does not know. */
+  /** It speaks versions 8 and 9, and has an extension that this build does not know. */
   private byte[] laterHello() {
     return Arrays.copyOf(
-        new Writer(0).raw(annsHello(7, 9)).raw(new byte[] {99, 2, 1, 1}).toBytes(), 300);
+        new Writer(0).raw(annsHello(8, 9)).raw(new byte[] {99, 2, 1, 1}).toBytes(), 300);
   }
 
   private Noise annsNoise() {
-    return new Noise(ann.identity, "harrow link 7".getBytes(US_ASCII));
+    return new Noise(ann.identity, Packets.prologue());
   }
 
   private static Optional<byte[]> complete(Noise.Initiator initiator, byte[] response) {
