@@ -38,6 +38,19 @@ class SocketIT {
   }
 
   @Test
+  void helloListsWhatMayBeAskedAndASendWithAnyOtherFieldGoesToNobody() throws Exception {
+    Device ana = machine.device("ana").start();
+    Ended hello = machine.run("", "socat", "-t60", "-", "UNIX-CONNECT:" + ana.socket);
+    assertThat(hello.output()).containsPattern("\"supports\":.*\"send\":\\[[^]]*\"min_members\"");
+
+    Line client = ana.connect().join();
+    client.awaitMembers(1);
+    client.say("{'op':'send','group':'ops','ref':'r','text':'for ben','to':'ben'}");
+    assertThat(client.await("outcome").get("reason").asText()).contains("no field 'to'");
+    assertThat(client.send("for all").await("message").get("seq").asInt()).isEqualTo(1);
+  }
+
+  @Test
   void badInputCostsNeitherTheConnectionNorTheGroup() throws Exception {
     Line client = machine.device("ana").start().connect().join();
     JsonNode view = client.awaitMembers(1);

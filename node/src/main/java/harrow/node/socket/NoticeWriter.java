@@ -97,6 +97,11 @@ public final class NoticeWriter {
     json.writeNumberField("protocol", PROTOCOL);
     json.writeNumberField("clock_ms", hello.clockMs());
     json.writeNumberField("started_ms", self.startedMs());
+    json.writeObjectFieldStart("supports");
+    for (Op op : Op.values()) {
+      strings(op.word, op.fields);
+    }
+    json.writeEndObject();
   }
 
   private void outcome(Notice.Outcome outcome) throws IOException {

@@ -1,6 +1,7 @@
 package harrow.node.socket;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonFactoryBuilder;
@@ -18,16 +19,16 @@ import harrow.protocol.api.Payload;
 import harrow.protocol.api.Priority;
 import harrow.protocol.api.Result;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Turns one line into a {@link Request}. Fields that it does not know are ignored. */
+/** Turns one line into a {@link Request}. It refuses a field that would have no effect. */
 public final class RequestParser {
   /** Jackson remembers some thousands of names from one request to the next. */
   private static final int MAX_NAME_BYTES = 256;
@@ -41,52 +42,14 @@ public final class RequestParser {
           .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
           .build();
 
-  private static final Set<String> KNOWN =
-      Set.of(
-          "op",
-          "group",
-          "after_view",
-          "after_seq",
-          "first",
-          "passing",
-          "ref",
-          "text",
-          "data",
-          "hold_ms",
-          "min_members",
-          "count_passing",
-          "priority",
-          "view",
-          "date_ms",
-          "key",
-          "clear",
-          "expiry_s",
-          "claim",
-          "stamp",
-          "name",
-          "fire",
-          "even_unsaved",
-          "address",
-          "groups",
-          "keep_s",
-          "kept",
-          "consumer",
-          "cursor",
-          "id",
-          "after",
-          "follow",
-          "upload",
-          "offset",
-          "bytes",
-          "sha256",
-          "part");
-  private static final Set<String> OWED_OUTCOMES =
-      Set.of("send", "put", "claim", "release", "upload");
   private static final int MAX_REF_CHARS = 1024;
   private static final int MAX_VIEW_CHARS = 64;
 
   /** A string, a whole number, or else the kind of value that was there. */
   private final Map<String, Object> fields = new HashMap<>();
+
+  /** The first field that no request has. Only one is kept, since a line can hold thousands. */
+  private @Nullable String stray;
 
   private RequestParser() {}
 
@@ -124,7 +87,9 @@ public final class RequestParser {
       require(json.nextToken() == JsonToken.START_OBJECT, "a request is a JSON object");
       for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
         JsonToken token = json.nextToken();
-        if (KNOWN.contains(name) && token != JsonToken.VALUE_NULL) {
+        if (!Op.ALL_FIELDS.contains(name)) {
+          stray = stray == null ? name : stray;
+        } else if (token != JsonToken.VALUE_NULL) {
           require(fields.put(name, value(json, token)) == null, "a field is given twice");
         }
         json.skipChildren();
@@ -142,19 +107,22 @@ public final class RequestParser {
   }
 
   private Request request() {
-    return switch (string("op")) {
-      case "send" ->
-          fields.containsKey("keep_s")
-              ? new Request.ForStore(new KeptParser(this).keep(send()))
-              : send();
-      case "upload" -> new Request.ForStore(new KeptParser(this).upload(send()));
-      case "download" -> new Request.ForStore(new KeptParser(this).download());
-      case "log" -> new Request.ForStore(new KeptParser(this).log());
-      case "follow" -> new Request.ForStore(new KeptParser(this).follow());
-      case "receipts" -> new Request.ForStore(new KeptParser(this).receipts());
-      case "ack" -> new Request.ForStore(new KeptParser(this).ack());
-      case "cancel" -> new Request.ForStore(new KeptParser(this).cancel());
-      case "join" ->
+    return switch (op()) {
+      case SEND -> {
+        onlyWith("keep_s", "key", "upload");
+        onlyWith("upload", "name", "bytes", "sha256");
+        yield fields.containsKey("keep_s")
+            ? new Request.ForStore(new KeptParser(this).keep(send()))
+            : send();
+      }
+      case UPLOAD -> new Request.ForStore(new KeptParser(this).upload(send()));
+      case DOWNLOAD -> new Request.ForStore(new KeptParser(this).download());
+      case LOG -> new Request.ForStore(new KeptParser(this).log());
+      case FOLLOW -> new Request.ForStore(new KeptParser(this).follow());
+      case RECEIPTS -> new Request.ForStore(new KeptParser(this).receipts());
+      case ACK -> new Request.ForStore(new KeptParser(this).ack());
+      case CANCEL -> new Request.ForStore(new KeptParser(this).cancel());
+      case JOIN ->
           new Request.Join(
               group(),
               after(),
@@ -162,22 +130,48 @@ public final class RequestParser {
               fields.containsKey("kept") ? flag("kept") : !flag("passing"),
               new KeptParser(this).consumer(),
               new KeptParser(this).after());
-      case "resign" -> new Request.Resign(group(), fields.containsKey("ref") ? ref() : null);
-      case "belong" -> new Request.Belong(group(), fields.containsKey("ref") ? ref() : null);
-      case "belongs" -> new Request.AskBelongs(group(), ref());
-      case "leave" -> new Request.Leave(group());
-      case "put" -> new Request.ForStore(new StoreParser(this).put());
-      case "watch" -> new Request.ForStore(new StoreRequest.Watch(group()));
-      case "claim" -> new Request.ForStore(new StoreParser(this).claim());
-      case "release" -> new Request.ForStore(new StoreParser(this).release());
-      case "status" -> new Request.Status(!fields.containsKey("groups") || flag("groups"));
-      case "revoke" -> new Request.Revoke(data());
-      case "reload" -> new Request.Reload(fields.containsKey("ref") ? ref() : null);
-      case "probe" -> new Request.Probe(Addresses.parse(string("address")));
-      default ->
-          throw new IllegalArgumentException(
-              "'op' must be join, leave, send, put, watch, claim, release, log, follow, ack, receipts, upload, download, cancel, belong, belongs, resign, status, reload, revoke or probe");
+      case RESIGN -> new Request.Resign(group(), fields.containsKey("ref") ? ref() : null);
+      case BELONG -> new Request.Belong(group(), fields.containsKey("ref") ? ref() : null);
+      case BELONGS -> new Request.AskBelongs(group(), ref());
+      case LEAVE -> new Request.Leave(group());
+      case PUT -> new Request.ForStore(new StoreParser(this).put());
+      case WATCH -> new Request.ForStore(new StoreRequest.Watch(group()));
+      case CLAIM -> new Request.ForStore(new StoreParser(this).claim());
+      case RELEASE -> new Request.ForStore(new StoreParser(this).release());
+      case STATUS -> new Request.Status(!fields.containsKey("groups") || flag("groups"));
+      case REVOKE -> new Request.Revoke(data());
+      case RELOAD -> new Request.Reload(fields.containsKey("ref") ? ref() : null);
+      case PROBE -> new Request.Probe(Addresses.parse(string("address")));
     };
+  }
+
+  private Op op() {
+    Op op = Op.named(string("op"));
+    if (op == null) {
+      String words = Arrays.stream(Op.values()).map(each -> each.word).collect(joining(", "));
+      throw new IllegalArgumentException("'op' must be one of " + words);
+    }
+    for (String name : fields.keySet()) {
+      stray = stray == null && !op.allows(name) ? name : stray;
+    }
+    if (stray != null) {
+      throw new IllegalArgumentException(
+          "'%s' has no field '%s'; its fields are %s"
+              .formatted(op.word, stray, String.join(", ", op.fields)));
+    }
+    return op;
+  }
+
+  /** Refuses those fields unless the one that gives them their meaning is there too. */
+  private void onlyWith(String needed, String... names) {
+    if (fields.containsKey(needed)) {
+      return;
+    }
+    for (String name : names) {
+      if (fields.containsKey(name)) {
+        throw new IllegalArgumentException("'" + name + "' has no effect without '" + needed + "'");
+      }
+    }
   }
 
   private Optional<Position> after() {
@@ -316,8 +310,9 @@ public final class RequestParser {
   private BadRequest refusal(String reason) {
     String group = optional("group");
     String ref = optional("ref");
+    Op op = Op.named(String.valueOf(optional("op")));
     return new BadRequest(
-        OWED_OUTCOMES.contains(String.valueOf(optional("op"))) && group != null && ref != null
+        op != null && op.isOwedOutcome() && group != null && ref != null
             ? new Notice.Outcome(group, ref, new Result.Refused(reason))
             : new Notice.Rejected(reason, group, ref));
   }

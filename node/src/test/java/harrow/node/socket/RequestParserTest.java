@@ -14,9 +14,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class RequestParserTest {
   @Test
-  void aSendHasDefaultsAndIgnoresUnknownFields() throws BadRequest {
+  void aSendHasDefaults() throws BadRequest {
     var send =
-        (Request.Send) parse("{'x':{'op':[1]},'op':'send','group':'g','ref':'r','text':'é😀'}");
+        (Request.Send) parse("{'op':'send','group':'g','ref':'r','text':'é😀'}");
     assertThat(send.payload().bytes()).isEqualTo("é😀".getBytes(UTF_8));
     assertThat(send.payload().text()).isTrue();
     assertThat(send.holdMs()).isEqualTo(30_000);
@@ -55,6 +55,9 @@ class RequestParserTest {
           {'op':'join','group':7}                | 'group'
           {'op':'join','group':'a b'}            | group's name
           {'op':'send','group':'g','text':'x'}   | 'ref'
+          {'op':'join','group':'g','pasing':true} | no field 'pasing'
+          {'op':'status','group':'g'}            | no field 'group'
+          {'x':{'op':[1]},'op':'status'}         | no field 'x'
           {'op':'probe','address':'example.org'} | not an address
           """)
   void otherBadLinesGetAnError(String line, String reason) {
@@ -77,11 +80,32 @@ class RequestParserTest {
           'text':'a','priority':1      | urgent, normal or bulk
           'text':'a','view':''         | 'view'
           'text':'a','view':7          | 'view'
+          'text':'a','to':'ben'        | no field 'to'
+          'text':'a','to':null         | no field 'to'
+          'text':'a','min_member':3    | no field 'min_member'; its fields are ref, group, text
+          'txt':'a'                    | no field 'txt'
+          'text':'a','expiry_s':5      | no field 'expiry_s'
+          'text':'a','key':'k'         | 'key' has no effect without 'keep_s'
+          'text':'a','upload':'u'      | 'upload' has no effect without 'keep_s'
+          'text':'','keep_s':9,'name':'f' | 'name' has no effect without 'upload'
           """)
   void aBadSendGetsItsOneOutcome(String fields, String reason) {
     var outcome = (Notice.Outcome) answer("{'op':'send','group':'g','ref':'r'," + fields + "}");
     assertThat(outcome.ref()).isEqualTo("r");
     assertThat(((Result.Refused) outcome.result()).reason()).contains(reason);
+  }
+
+  @Test
+  void aFieldOfASendIsRefusedInAPutAlthoughTheQuickReaderKnowsIt() {
+    var outcome =
+        (Notice.Outcome) answer("{'op':'put','group':'g','ref':'r','text':'a','date_ms':1}");
+    assertThat(((Result.Refused) outcome.result()).reason()).contains("no field 'date_ms'");
+  }
+
+  @Test
+  void anyRequestMayHaveARefAndAnotherRequestsFieldThatIsNull() throws BadRequest {
+    assertThat(parse("{'op':'leave','group':'g','ref':'r','keep_s':null}"))
+        .isEqualTo(new Request.Leave("g"));
   }
 
   private static Notice answer(String line) {
