@@ -783,3 +783,6 @@ Their pages were written while they were open.
 - [B1350](bugs/B1350-a-copy-undoes-a-later-order.md): after a lost PUBACK, a subscriber heard "go, cancel, go"
 - [B1351](bugs/B1351-revoked-author-unmarked.md): `get` and a piped `sub` did not mark a revoked author
 - [B1352](bugs/B1352-keyed-after-its-replacement.md): an MQTT subscriber got a keyed message after its replacement
+- [B1560](bugs/B1560-expired-messages-take-room.md): expired positions crowded an order out of an MQTT client's queue
+- [B1561](bugs/B1561-bare-payload-comes-twice.md): a bare payload at QoS 0 could come twice
+- [B1562](bugs/B1562-unknown-fields-are-ignored.md): the socket ignored the fields that it did not know

@@ -8,4 +8,6 @@
 
 **Tried, and undone.** Every view required signatures, as with `--signed-groups`. The longest wait of `slow-radio-3` rose from 4.9 to 6.2 s, over six draws. The p99 of `couriers` rose from 3.9 to 5.6 s, and one draw of three broke its bar. Large loads were not run, where each member would also pay 55 µs a message.
 
+**MQTT** was told neither. The bridge now marks an unproved message with `harrow-unproved`, and publishes a forgery on `$harrow/forgeries/GROUP`. A mark on the proved ones would have been safe to drop for a client with small packets, but would have changed every message of every quiet group.
+
 **Test.** `ForgeryTest.norIsItDeliveredAtAll`, which is expected to fail.

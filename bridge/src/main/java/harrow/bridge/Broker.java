@@ -177,8 +177,10 @@ final class Broker {
         lanes.of(view.group()).onView(view);
       }
       case Event.Gap gap -> onGap(gap);
-      case Event.Forgery forgery ->
-          log(forgery.from().name() + " disowns a message in " + forgery.group());
+      case Event.Forgery forgery -> {
+        log(forgery.from().name() + " disowns a message in " + forgery.group());
+        var _ = publishHere(Notices.forgery(forgery));
+      }
       case Event.Left left -> onLeft(left);
       case Event.Connected connected -> {
         log("connected to the node " + connected.node());

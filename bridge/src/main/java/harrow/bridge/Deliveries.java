@@ -73,6 +73,7 @@ final class Deliveries {
     long nowMs = clock.getAsLong();
     publication
         .retained(false)
+        .from(message.from().name(), message.proved())
         .after(nowMs - message.dateMs().orElse(nowMs))
         .ifPresent(subscribers);
   }

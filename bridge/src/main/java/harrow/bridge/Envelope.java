@@ -98,7 +98,7 @@ final class Envelope {
   }
 
   /** At QoS 2 it needs its id. */
-  private static boolean mayGoBare(Publication publication) {
+  static boolean mayGoBare(Publication publication) {
     return publication.topic().equals(publication.group())
         && publication.qos() < 2
         && !publication.retain()
@@ -163,7 +163,8 @@ final class Envelope {
   /** Its expiry has run on for as long as it was kept. If that has passed, the result is empty. */
   static Optional<Publication> unwrap(KeptMessage message) {
     Opened opened = unwrap(message.group(), message.payload());
-    Publication publication = opened.publication().retained(false);
+    Publication publication =
+        opened.publication().retained(false).from(message.from(), message.proved());
     if (publication.expiryS().isEmpty()) {
       return Optional.of(publication);
     }

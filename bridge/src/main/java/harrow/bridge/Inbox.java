@@ -8,9 +8,7 @@ import io.netty.handler.codec.mqtt.MqttProperties;
 import io.netty.handler.codec.mqtt.MqttPublishMessage;
 import io.netty.handler.codec.mqtt.MqttPublishVariableHeader;
 import io.netty.handler.codec.mqtt.MqttQoS;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -66,7 +64,8 @@ final class Inbox {
 
   private final LongSupplier clock;
   private final Consumer<Publication> tooLarge;
-  private final Deque<Entry> waiting = new ArrayDeque<>();
+  private final Perishables<Entry> waiting =
+      new Perishables<>(entry -> entry.dated().expiresAtMs());
 
   /** By packet id, in the order in which they were sent. */
   private final SequencedMap<Integer, Entry> unacknowledged = new LinkedHashMap<>();
@@ -127,13 +126,18 @@ final class Inbox {
     }
   }
 
+  /** What has expired unsent takes no room, so every question about room is asked through this. */
   long bytes() {
+    for (Entry expired : waiting.removeExpired(clock.getAsLong())) {
+      bytes -= expired.bytes();
+      revision += expired.qos() > 0 ? 1 : 0;
+    }
     return bytes;
   }
 
   /** Those whose bodies it counts. */
   Stream<Publication> held() {
-    return Stream.concat(unacknowledged.values().stream(), waiting.stream())
+    return Stream.concat(unacknowledged.values().stream(), waiting.inOrder().stream())
         .filter(entry -> entry.bytes() > REFERENCE_BYTES)
         .map(entry -> entry.dated().publication());
   }
@@ -144,11 +148,11 @@ final class Inbox {
   }
 
   boolean isBehind() {
-    return bytes > MOST_BYTES / 2;
+    return bytes() > MOST_BYTES / 2;
   }
 
   boolean hasRoomFor(Publication publication) {
-    return bytes + ENTRY_BYTES + publication.packetBytes(2) <= MOST_BYTES;
+    return bytes() + ENTRY_BYTES + publication.packetBytes(2) <= MOST_BYTES;
   }
 
   /** Grows whenever {@link #owed} may have changed. */
@@ -173,7 +177,7 @@ final class Inbox {
           }
         };
     unacknowledged.forEach(add);
-    waiting.forEach(entry -> add.accept(0, entry));
+    waiting.inOrder().forEach(entry -> add.accept(0, entry));
     return owed;
   }
 
@@ -183,7 +187,7 @@ final class Inbox {
     Entry entry = new Entry(owed.dated(), owed.qos(), owed.retain(), entryBytes, owed.keptId());
     bytes += entryBytes;
     if (owed.packetId() == 0) {
-      waiting.add(entry);
+      waiting.addLast(entry);
       drain();
       return;
     }
@@ -220,10 +224,10 @@ final class Inbox {
     if (!wants(qos)) {
       return true;
     }
-    if (bytes + entryBytes > MOST_BYTES) {
+    if (bytes() + entryBytes > MOST_BYTES) {
       return false;
     }
-    waiting.add(
+    waiting.addLast(
         new Entry(new Dated(publication, clock.getAsLong()), qos, retain, entryBytes, keptId));
     bytes += entryBytes;
     revision += qos > 0 ? 1 : 0;
@@ -270,7 +274,7 @@ final class Inbox {
       if (!toResend.isEmpty()) {
         resend(to, toResend.removeFirst());
       } else if (!waiting.isEmpty()) {
-        send(to, waiting.remove());
+        send(to, waiting.removeFirst());
       } else {
         return;
       }
@@ -283,11 +287,12 @@ final class Inbox {
     if (left.isEmpty()) {
       return;
     }
-    if (!fits(to, left.get(), entry)) {
-      tooLarge.accept(left.get());
+    Publication going = fits(to, left.get(), entry) ? left.get() : left.get().unmarked();
+    if (!fits(to, going, entry)) {
+      tooLarge.accept(going);
       return;
     }
-    Publication marked = gaps.mark(left.get(), entry.qos(), each -> fits(to, each, entry));
+    Publication marked = gaps.mark(going, entry.qos(), each -> fits(to, each, entry));
     Entry sent =
         new Entry(
             new Dated(marked, clock.getAsLong()),

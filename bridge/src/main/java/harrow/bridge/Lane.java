@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Each is handed to the node for the current view alone. When the next view comes, those that
  * the node has not delivered back never will be, so they are sent again ahead of all that waits.
  * Another side may have delivered the first copy, and knows the second by its {@link Envelope.Id}.
+ * For one that has no id, see {@link Doubts}.
  */
 final class Lane {
   /** Overflow refuses the newest. */
@@ -135,6 +136,11 @@ final class Lane {
   }
 
   void onView(Event.View next) {
+    for (Copy copy : undelivered.values()) {
+      if (view != null && copy.outgoing().mustNotRepeat()) {
+        copy.outgoing().doubts.note(view, next, copy.attempt().outcome());
+      }
+    }
     view = next;
     goBack(undelivered);
     resume();
@@ -211,10 +217,10 @@ final class Lane {
       while (view != null && !paused && window.hasRoom()) {
         var again = toResend.firstEntry();
         if (again == null && !waiting.isEmpty()) {
-          send(++lastNumber, waiting.remove(), view.view());
-        } else if (again != null && again.getValue().mayGoAgain()) {
+          send(++lastNumber, waiting.remove(), view);
+        } else if (again != null && again.getValue().mayGoAgain(view)) {
           toResend.remove(again.getKey());
-          send(again.getKey(), again.getValue(), view.view());
+          send(again.getKey(), again.getValue(), view);
         } else {
           return;
         }
@@ -224,7 +230,11 @@ final class Lane {
     }
   }
 
-  private void send(long number, Outgoing outgoing, String viewId) {
+  private void send(long number, Outgoing outgoing, Event.View in) {
+    if (outgoing.doubts.wouldRepeatIn(in)) {
+      outgoing.verdict.complete(
+          Verdict.failure("a split cut it short, and members that are back may have had it"));
+    }
     if (outgoing.verdict.isDone()) {
       return;
     }
@@ -232,7 +242,7 @@ final class Lane {
         .attempt(
             groups,
             new Envelope.Id(run, number),
-            viewId,
+            in.view(),
             clock.getAsLong(),
             id -> kept.onSaved(number, id, outgoing))
         .ifPresent(attempt -> {

@@ -31,6 +31,13 @@ final class Notices {
     return notice(Topics.GAPS + gap.group(), json.toString(), true);
   }
 
+  static Publication forgery(Event.Forgery forgery) {
+    ObjectNode json = JsonNodeFactory.instance.objectNode();
+    json.put("group", forgery.group()).put("view", forgery.view());
+    json.put("from", forgery.from().name());
+    return notice(Topics.FORGERIES + forgery.group(), json.toString(), true);
+  }
+
   static Publication refusal(String clientId, String topic, String reason) {
     ObjectNode json = JsonNodeFactory.instance.objectNode();
     json.put("client", clientId).put("topic", topic).put("reason", reason);

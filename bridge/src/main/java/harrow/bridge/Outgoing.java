@@ -1,5 +1,6 @@
 package harrow.bridge;
 
+import harrow.client.Event;
 import harrow.client.Outcome;
 import harrow.client.Payload;
 import harrow.client.Put;
@@ -32,6 +33,7 @@ final class Outgoing {
   final Publication publication;
   final CompletableFuture<Verdict> verdict = new CompletableFuture<>();
 
+  final Doubts doubts = new Doubts();
   final String clientId;
   private final boolean isWill;
   private final Optional<String> claim;
@@ -82,8 +84,13 @@ final class Outgoing {
   }
 
   /** A value goes again under its first stamp, so that it cannot beat one that has replaced it. */
-  boolean mayGoAgain() {
-    return !awaitsDisk;
+  boolean mayGoAgain(Event.View view) {
+    return !awaitsDisk && doubts.areSettledFor(view);
+  }
+
+  /** Whether a second copy would be delivered as a new one, which its QoS forbids. */
+  boolean mustNotRepeat() {
+    return publication.qos() == 0 && Envelope.mayGoBare(publication);
   }
 
   Dated dated() {

@@ -55,6 +55,12 @@ final class Postponed {
   /** With their groups. Nothing waits for them. */
   private final Map<String, String> lacking = new LinkedHashMap<>();
 
+  /** Those of which it is known. An earlier run's are found to have expired when they are read. */
+  private final Map<String, Long> expiresAtMs = new HashMap<>();
+
+  /** Nothing here expires before it. */
+  private long soonestMs = Dated.NEVER;
+
   private long followerBytes;
   private long bytesAtHand;
   private long places;
@@ -68,6 +74,41 @@ final class Postponed {
       message.ifPresent(held -> hold(id, held));
     }
     return hasRoom;
+  }
+
+  void noteExpiry(String id, long atMs) {
+    if (atMs != Dated.NEVER) {
+      expiresAtMs.put(id, atMs);
+      soonestMs = Math.min(soonestMs, atMs);
+    }
+  }
+
+  /** Drops the followers that have expired, and returns the ids that have, with their groups. */
+  Map<String, String> expire(long nowMs) {
+    if (nowMs < soonestMs) {
+      return Map.of();
+    }
+    soonestMs = Dated.NEVER;
+    Map<String, String> expired = new HashMap<>();
+    byGroup.forEach((group, line) -> {
+      line.followers.values().forEach(all -> all.removeIf(each -> drops(each, nowMs)));
+      line.followers.values().removeIf(List::isEmpty);
+      line.ids.keySet().stream()
+          .filter(id -> hasCome(expiresAtMs.getOrDefault(id, Dated.NEVER), nowMs))
+          .forEach(id -> expired.put(id, group));
+    });
+    return expired;
+  }
+
+  private boolean drops(Inbox.Owed follower, long nowMs) {
+    boolean expired = hasCome(follower.dated().expiresAtMs(), nowMs);
+    followerBytes -= expired ? follower.bytes() : 0;
+    return expired;
+  }
+
+  private boolean hasCome(long atMs, long nowMs) {
+    soonestMs = atMs > nowMs ? Math.min(soonestMs, atMs) : soonestMs;
+    return atMs <= nowMs;
   }
 
   /** Takes one that had room in an earlier run, here or in the inbox. */
@@ -122,6 +163,7 @@ final class Postponed {
         .computeIfAbsent(line.ids.getOrDefault(id, places), _ -> new ArrayList<>())
         .add(message);
     followerBytes += message.bytes();
+    soonestMs = Math.min(soonestMs, message.dated().expiresAtMs());
   }
 
   private Line lineOf(Inbox.Owed message) {
@@ -134,6 +176,7 @@ final class Postponed {
       return List.of();
     }
     count--;
+    expiresAtMs.remove(id);
     if (slots.remove(id) instanceof Slot slot) {
       keyed.computeIfPresent(slot, (_, last) -> last.id.equals(id) ? null : last);
     }
@@ -179,7 +222,9 @@ final class Postponed {
   }
 
   long bytes() {
-    return (long) ENTRY_BYTES * count + (long) SLOT_BYTES * slots.size() + followerBytes;
+    return (long) ENTRY_BYTES * (count + expiresAtMs.size())
+        + (long) SLOT_BYTES * slots.size()
+        + followerBytes;
   }
 
   Stream<Publication> followers() {

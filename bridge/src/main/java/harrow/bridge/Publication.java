@@ -4,6 +4,8 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.mqtt.MqttProperties;
 import io.netty.handler.codec.mqtt.MqttProperties.IntegerProperty;
 import io.netty.handler.codec.mqtt.MqttProperties.StringPair;
+import io.netty.handler.codec.mqtt.MqttProperties.UserProperties;
+import io.netty.handler.codec.mqtt.MqttProperties.UserProperty;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -17,6 +19,7 @@ import java.util.OptionalLong;
 record Publication(
     String topic, byte[] body, int qos, boolean retain, MqttProperties properties, String origin) {
   private static final long MOST_EXPIRY_S = 0xFFFF_FFFFL;
+  private static final String UNPROVED = "harrow-unproved";
 
   String group() {
     return Topics.firstLevel(topic);
@@ -46,6 +49,26 @@ record Publication(
 
   Publication withoutOrigin() {
     return new Publication(topic, body, qos, retain, properties, "");
+  }
+
+  /** Marks it with the name that it came under, unless that is proved. */
+  Publication from(String device, boolean proved) {
+    return proved ? this : with(new UserProperty(UNPROVED, device));
+  }
+
+  /** Takes that mark off again. */
+  Publication unmarked() {
+    MqttProperties rest = new MqttProperties();
+    for (var property : properties.listAll()) {
+      if (property instanceof UserProperties pairs) {
+        pairs.value().stream()
+            .filter(pair -> !pair.key.equals(UNPROVED))
+            .forEach(pair -> rest.add(new UserProperty(pair.key, pair.value)));
+      } else {
+        rest.add(property);
+      }
+    }
+    return new Publication(topic, body, qos, retain, rest, origin);
   }
 
   /** Its Message Expiry Interval. */

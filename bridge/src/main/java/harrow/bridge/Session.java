@@ -166,8 +166,23 @@ final class Session {
   private boolean postpone(Dated message, String id) {
     String group = message.publication().group();
     changes++;
-    return (postponed.groups().contains(group) || !inbox.hasRoomFor(message.publication()))
-        && postponed.add(group, id, Optional.of(message).filter(_ -> !inbox.isBehind()));
+    boolean waits =
+        (postponed.groups().contains(group) || !inbox.hasRoomFor(message.publication()))
+            && postponed.add(group, id, Optional.of(message).filter(_ -> !inbox.isBehind()));
+    if (waits) {
+      postponed.noteExpiry(id, message.expiresAtMs());
+    }
+    return waits;
+  }
+
+  /** Frees the room of what has expired while it was postponed, or waited behind such. */
+  void expire(long nowMs) {
+    postponed
+        .expire(nowMs)
+        .forEach((id, group) -> {
+          inbox.noteGap(group, "expired");
+          endPostponement(group, id);
+        });
   }
 
   /** Takes a kept message if it has postponed it. Returns false if it still has no room. */

@@ -139,6 +139,7 @@ final class Sessions {
 
   void tick() {
     long nowMs = broker.nowMs();
+    all().forEach(session -> session.expire(nowMs));
     boolean weighing = nowMs >= weighAtMs && mayBeTooLarge();
     weighAtMs = weighing ? nowMs + WEIGH_MS : weighAtMs;
     Set<byte[]> bodies = Collections.newSetFromMap(new IdentityHashMap<>());

@@ -10,6 +10,7 @@ final class Topics {
   static final String RESERVED = "$harrow";
   static final String VIEWS = RESERVED + "/views/";
   static final String GAPS = RESERVED + "/gaps/";
+  static final String FORGERIES = RESERVED + "/forgeries/";
   static final String REFUSALS = RESERVED + "/refusals";
 
   private Topics() {}
@@ -97,7 +98,7 @@ final class Topics {
 
   /** Returns the one group that a filter is about, unless a wildcard stands in its place. */
   static Optional<String> groupOf(String filter) {
-    return Stream.of(VIEWS, GAPS, "")
+    return Stream.of(VIEWS, GAPS, FORGERIES, "")
         .filter(filter::startsWith)
         .findFirst()
         .map(prefix -> firstLevel(filter.substring(prefix.length())))

@@ -3,12 +3,14 @@ package harrow.bridge;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harrow.client.Event;
 import harrow.client.Member;
 import harrow.client.Outcome;
 import harrow.client.Payload;
 import harrow.client.StoreEvent;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.mqtt.MqttProperties;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,6 +47,25 @@ class LanesTest extends Rig {
         .isEqualTo(
             publish("g/x", "1") + publish("g/x", "2") + publish("g/x", "3") + publish("g/x", "4"));
     assertThat(log).isEmpty();
+  }
+
+  @Test
+  void aBarePayloadAtQos0DoesNotGoAgainToMembersThatMayHaveHadIt() {
+    say(CONNECT_3 + publish("g", "left") + publish("g", "held"));
+    view("g", "healed at once");
+    say(publish("g", "later"));
+    sent.get(0).outcome().complete(new Outcome.Unknown());
+    sent.get(1).outcome().complete(new Outcome.Refused("it was only for view v"));
+    pass(1000);
+    assertThat(requests).containsExactly("left", "held", "held", "later");
+    assertThat(log).singleElement().asString().contains("may have had it");
+  }
+
+  @Test
+  void butGoesAgainWhileTheyAreApart() {
+    say(CONNECT_3 + publish("g", "left"));
+    broker.on(new Event.View("g", "alone", ME, List.of(ME), List.of(ME), "key", 1));
+    assertThat(requests).containsExactly("left", "left");
   }
 
   @Test

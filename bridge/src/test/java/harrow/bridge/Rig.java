@@ -25,6 +25,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -158,7 +159,8 @@ class Rig implements Groups {
   }
 
   static Event.Message message(Member from, Payload payload) {
-    return new Event.Message("g", "v", 1, from, payload);
+    return new Event.Message(
+        "g", "v", 1, from, true, payload, OptionalLong.empty(), OptionalLong.empty());
   }
 
   void deliver(String text) {

@@ -68,7 +68,7 @@ class WillsTest extends Rig {
 
   @Test
   void itIsFiredAfterAllThatItsClientPublishedThoughThatGoesAgain() {
-    say(WITH_WILL + publish("g", "1"));
+    say(WITH_WILL + publish("g/x", "1"));
     channel.close();
     view("g", "next");
     confirmAll();

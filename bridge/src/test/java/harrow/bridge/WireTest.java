@@ -293,8 +293,7 @@ class WireTest extends Rig {
   void noLocalHidesNothingFromTheSameIdAtAnotherBridge() {
     String noLocal = CONNECT_5 + "8207 0001 00 000167 04";
     say(noLocal + "3005 000167 00 31");
-    Event message =
-        new Event.Message("g", "v", 1, Member.parse("b/1"), sent.getFirst().send().payload());
+    Event message = message(OTHER, sent.getFirst().send().payload());
     broker.on(message);
     assertThat(heard()).isEmpty();
 

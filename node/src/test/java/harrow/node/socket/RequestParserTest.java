@@ -15,8 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class RequestParserTest {
   @Test
   void aSendHasDefaults() throws BadRequest {
-    var send =
-        (Request.Send) parse("{'op':'send','group':'g','ref':'r','text':'é😀'}");
+    var send = (Request.Send) parse("{'op':'send','group':'g','ref':'r','text':'é😀'}");
     assertThat(send.payload().bytes()).isEqualTo("é😀".getBytes(UTF_8));
     assertThat(send.payload().text()).isTrue();
     assertThat(send.holdMs()).isEqualTo(30_000);
