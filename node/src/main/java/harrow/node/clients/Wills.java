@@ -37,7 +37,7 @@ final class Wills implements Outlet {
   /** A will is held no longer than this before the node looks again for a later claim. */
   private static final long HOLD_MS = 5_000;
 
-  /** A restarted node waits as long as a heal may take for others, who may know of later claims. */
+  /** A restarted node that knows of no other device still waits as long as a heal may take. */
   private static final long AWAIT_COMPANY_US = 10 * SECOND;
 
   private static final long LOOK_US = 200 * MS;
@@ -380,7 +380,7 @@ final class Wills implements Outlet {
   private void fireInheritedOnceInStep(boolean needsCompany) {
     lookUs = NEVER;
     desk.store.read(
-        replicas -> replicas.of(group).isInStep(needsCompany),
+        replicas -> replicas.of(group).mayFireInherited(needsCompany),
         answer -> {
           if (Objects.equals(answer.value(), true) && !barred) {
             inherited.forEach(id -> attempt(new Ending(id, 0, true, _ -> {})));

@@ -34,7 +34,6 @@ final class Database {
   private static final Set<SQLiteErrorCode> UNWRITTEN =
       Set.of(SQLiteErrorCode.SQLITE_FULL, SQLiteErrorCode.SQLITE_IOERR_WRITE);
 
-  final HighWaterMark highWater;
   private final Path file;
   private final MachineTime time;
   private final Sealer sealer;
@@ -51,7 +50,6 @@ final class Database {
   private long commitUs;
 
   /** The time that the last transaction has written, on the file's clock. */
-  private long savedUs;
 
   /**
    * The file's own clock when this run's was 0. It counts only time that has surely passed (X3).
@@ -63,7 +61,6 @@ final class Database {
     this.time = time;
     this.sealer = sealer;
     this.warn = warn;
-    highWater = new HighWaterMark(file);
     exists = !Files.notExists(file);
   }
 
@@ -215,13 +212,7 @@ final class Database {
 
   void saveTime() {
     long nowUs = time.elapsedUs().getAsLong();
-    savedUs = epochUs() + nowUs;
-    new SavedTime(savedUs, time.boot(), time.startedUs() + nowUs).save(this, sealer);
-  }
-
-  /** Any copy from before the last commit is to be known as one, even if it is written in place. */
-  void outdateCopies() {
-    highWater.moveTo(savedUs);
+    new SavedTime(epochUs() + nowUs, time.boot(), time.startedUs() + nowUs).save(this, sealer);
   }
 
   /** Undoes the open transaction, if any. The next use opens the file afresh. */
@@ -275,7 +266,6 @@ final class Database {
   private void readEpoch(OpenDatabase opened) throws SQLException {
     try (ResultSet rows = opened.prepare(SavedTime.SELECT).executeQuery()) {
       SavedTime saved = SavedTime.read(rows, sealer);
-      highWater.onOpened(saved == null ? 0 : saved.nowUs());
       if (saved != null) {
         epochUs = saved.epochUs(time, replacements == 0 ? 0 : time.elapsedUs().getAsLong());
       }

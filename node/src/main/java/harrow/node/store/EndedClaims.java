@@ -28,14 +28,11 @@ final class EndedClaims {
     return Files.exists(fileOf(id));
   }
 
-  /** Returns whether the transaction has ended any. */
-  boolean onCommit() {
-    boolean any = !uncommitted.isEmpty();
+  void onCommit() {
     uncommitted.forEach(id -> {
       var _ = fileOf(id).toFile().delete();
     });
     uncommitted.clear();
-    return any;
   }
 
   void onRollback() {

@@ -373,10 +373,7 @@ final class SqliteGroup implements GroupStorage {
                   && !born.equals(facts.get("lastModifiedTime"))
               ? born.to(TimeUnit.MICROSECONDS)
               : 0;
-      return new FileOrigin(
-          facts.get("ino") instanceof Long inode ? inode : 0,
-          bornUs,
-          database.highWater.restores());
+      return new FileOrigin(facts.get("ino") instanceof Long inode ? inode : 0, bornUs, 0);
     } catch (IOException _) {
       return FileOrigin.UNKNOWN;
     }

@@ -91,9 +91,7 @@ public final class SqliteStorage implements Storage, AutoCloseable {
     checkKey();
     boolean writes = database.isWriting();
     database.commit();
-    if (ended.onCommit()) {
-      database.outdateCopies();
-    }
+    ended.onCommit();
     if (writes) {
       keyFiles.save();
     }

@@ -13,6 +13,7 @@ import harrow.protocol.store.Draft;
 import harrow.protocol.store.Will;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -23,19 +24,41 @@ class UnheardWillTest {
   @AutoClose private InlineStore anasDisk;
   @AutoClose private InlineStore cysDisk;
 
-  @Test
-  void itDoesSoAfterARestartToo() {
-    Switchboard cy = net.add("cy");
+  private Switchboard cy;
+  private Client ana;
+  private Client truck;
+
+  @BeforeEach
+  void claimWithAWill() {
+    cy = net.add("cy");
     anasDisk = useStore(net.ana, "ana");
     cysDisk = useStore(cy, "cy");
-    Client ana = net.join(net.ana);
-    Client truck = net.join(cy);
+    ana = net.join(net.ana);
+    truck = net.join(cy);
     var will =
         new Will(
             new Draft("truck", new Payload(new byte[1], false), false, Draft.FOR_EVER),
             Priority.NORMAL);
     truck.ask(new Request.ForStore(new StoreRequest.Claim(GROUP, "c", "truck", will)));
     pass(8);
+  }
+
+  @Test
+  void anEarlierRunsWillIsNotPutAloneButAtTheHeal() {
+    cysDisk.close();
+    cy = net.restartLast("cy", true);
+    net.cutOff.add(cy);
+    cysDisk = useStore(cy, "cy");
+    pass(30);
+    assertThat(cysDisk.replicas.of(GROUP).read(0, Long.MAX_VALUE).values()).isEmpty();
+
+    net.cutOff.clear();
+    pass(15);
+    assertThat(anasDisk.replicas.of(GROUP).read(0, Long.MAX_VALUE).values()).hasSize(1);
+  }
+
+  @Test
+  void itDoesSoAfterARestartToo() {
     net.cutOff.add(cy);
     truck.awaitMembers(1);
     truck.leave();

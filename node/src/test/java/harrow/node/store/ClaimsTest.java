@@ -1,6 +1,7 @@
 package harrow.node.store;
 
 import static harrow.protocol.station.Agenda.SECOND;
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.node.store.Camp.Node;
@@ -11,17 +12,16 @@ import harrow.protocol.store.LiveRecord;
 import harrow.protocol.store.RecordKind;
 import harrow.protocol.store.Stamp;
 import harrow.protocol.store.Will;
-import harrow.testing.OpenBug;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -128,62 +128,47 @@ class ClaimsTest {
             node.storage.of(Camp.GROUP).bytes(second.identity.credential(), RecordKind.CLAIM) == 0);
   }
 
+  /** A snapshot leaves the same bytes as a kill, so the test cannot tell them apart either. */
   @Test
-  void aRestoredDiskAwaitsCompanyAndOneThatWasOnlyKilledDoesNot() throws IOException {
+  void anInheritedWillAwaitsAMemberAndADiskThatTakesItsNews() {
     first.reboot();
-    assertThat(mayFireAlone()).isTrue();
-    first.kill();
-    Path file = first.file();
-    Files.move(
-        Files.copy(file, file.resolveSibling("backup")), file, StandardCopyOption.REPLACE_EXISTING);
-    first.start();
-    assertThat(mayFireAlone()).isFalse();
+    assertThat(mayFire("first", "second")).as("alone").isFalse();
     first.full = true;
     second.put("k", "v");
     camp.link(first, second);
-    assertThat(mayFireAlone()).as("on a full disk").isFalse();
+    assertThat(mayFire("first", "second")).as("on a full disk").isFalse();
     first.full = false;
     camp.runFor(30 * SECOND);
-    assertThat(mayFireAlone()).isTrue();
+    assertThat(mayFire("first", "second")).isTrue();
   }
 
   @Test
-  void soDoesABackupThatIsWrittenInPlaceHoweverOftenItIsStarted() throws IOException {
-    first.kill();
-    byte[] backup = Files.readAllBytes(first.file());
-    first.start();
-    first.tell(replica -> replica.claims().discard(ID));
-    first.kill();
-    Files.write(first.file(), backup);
-    first.start();
-    assertThat(mayFireAlone()).as("once restored").isFalse();
-
-    first.put("k", "v");
+  void unlessNoOtherDeviceBelongs() {
     first.reboot();
-    assertThat(mayFireAlone()).as("at the next start").isFalse();
 
-    first.tell(replica -> replica.claims().claim(ID + 1, "van", OFFLINE));
-    first.tell(replica -> replica.claims().discard(ID));
-    first.reboot();
-    assertThat(mayFireAlone()).as("with only a later will").isTrue();
+    assertThat(mayFire("first")).isTrue();
   }
 
   @Test
-  @OpenBug(id = "B740", failsWith = "once rolled back")
-  void soDoesASnapshot() throws IOException {
+  void aSnapshotFiresNoWillThatWasDiscardedSince() throws IOException {
     first.kill();
     byte[] database = Files.readAllBytes(first.file());
     List<File> files = List.of(first.home.toFile().listFiles());
     first.start();
     first.tell(replica -> replica.claims().discard(ID));
+    camp.link(first, second);
+    camp.settle();
     first.kill();
     Files.write(first.file(), database);
     for (File later : first.home.toFile().listFiles(file -> !files.contains(file))) {
       Files.delete(later.toPath());
     }
     first.start();
+    assertThat(mayFire("first", "second")).as("once rolled back").isFalse();
 
-    assertThat(mayFireAlone()).as("once rolled back").isFalse();
+    camp.link(first, second);
+    assertThat(mayFire("first", "second")).isTrue();
+    assertThat(fire(first)).isEmpty();
   }
 
   @Test
@@ -196,24 +181,12 @@ class ClaimsTest {
     assertThat(first.replicas.claimsByGroup()).isEqualTo(Map.of(Camp.GROUP, List.of()));
   }
 
-  @Test
-  void aStoreThatWasBegunAfreshIsNoRestoredOne() throws IOException {
-    camp.runFor(60 * SECOND);
-    first.tell(replica -> replica.claims().discard(ID));
-    first.kill();
-    Files.delete(first.file());
-    first.start();
-    connect(first);
-    first.reboot();
-
-    assertThat(mayFireAlone()).isTrue();
-  }
-
-  private boolean mayFireAlone() {
-    var both = new Belonging(Map.of("first", 0, "second", 0), Set.of(), new TreeMap<>());
-    first.tell(replica -> replica.kept().onBelonging(both));
+  private boolean mayFire(String... belonging) {
+    Map<String, Integer> generations = Stream.of(belonging).collect(toMap(name -> name, _ -> 0));
+    var known = new Belonging(generations, Set.of(), new TreeMap<>());
+    first.tell(replica -> replica.kept().onBelonging(known));
     camp.settle();
-    return first.with(replica -> replica.isInStep(false));
+    return first.with(replica -> replica.mayFireInherited(false));
   }
 
   private static LiveRecord connect(Node node) {

@@ -78,7 +78,7 @@ class ExchangeTest {
     for (int i = 0; i < 250; i++) {
       ana.put("well/" + i, "dry");
       camp.runFor(camp.stepUs);
-      boolean inStep = bo.with(replica -> replica.isInStep(true));
+      boolean inStep = bo.with(replica -> replica.mayFireInherited(true));
       if (camp.nowUs > 5 * SECOND) {
         assertThat(inStep).as("in step after %d us", camp.nowUs).isTrue();
       } else if (inStep) {

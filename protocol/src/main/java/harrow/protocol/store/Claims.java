@@ -50,6 +50,7 @@ public final class Claims {
       return out.id(firedUs).toBytes();
     }
 
+    /** An earlier build wrote more after these fields, which is of no use now. */
     static Note read(Reader in) {
       return new Note(
           Draft.readString(in, Draft.MAX_NAME_BYTES),
@@ -194,27 +195,7 @@ public final class Claims {
   }
 
   private void save(long id, Note note) {
-    Writer out = new Writer(256).raw(note.encode());
-    records.shelf.origin().write(out);
-    records.shelf.putNote(NOTE_KIND, id, out.toBytes());
-  }
-
-  /**
-   * Whether some will was saved in another file than this, where it may have been discarded since.
-   */
-  boolean areCopied() {
-    FileOrigin origin = records.shelf.origin();
-    for (long id : ids()) {
-      if (records.shelf.note(NOTE_KIND, id) instanceof byte[] bytes) {
-        Reader in = new Reader(bytes);
-        if (Note.read(in).will != null
-            && in.remaining() > 0
-            && FileOrigin.read(in).differsFrom(origin)) {
-          return true;
-        }
-      }
-    }
-    return false;
+    records.shelf.putNote(NOTE_KIND, id, note.encode());
   }
 
   /** It also beats the {@linkplain Renewals renewal} of the value that it replaces. */

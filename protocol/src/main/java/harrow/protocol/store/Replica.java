@@ -122,14 +122,15 @@ public final class Replica {
   }
 
   /**
-   * Whether this node has all that its present neighbours offered, and has any if it must. A
-   * restored disk must, before it fires a will (X9).
+   * Whether the wills that an earlier run left may be fired (X9). This disk may be an old one, so
+   * only a member can show that they have not been discarded since.
+   *
+   * @param needsCompany whether to wait for one even if no other device is known to belong
    */
-  public boolean isInStep(boolean needsCompany) {
-    return (failure != null || exchange.isInStep())
-        && (!needsCompany || exchange.hasCompany())
-        && ((failure == null && (exchange.hasCompany() || !kept.hasFellows()))
-            || !claims.areCopied());
+  public boolean mayFireInherited(boolean needsCompany) {
+    return exchange.hasCompany()
+        ? failure == null && exchange.isInStep()
+        : !needsCompany && !kept.hasFellows();
   }
 
   /** A will was put alone. See {@link Claims#UNHEARD}. */
