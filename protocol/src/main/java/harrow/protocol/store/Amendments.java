@@ -75,7 +75,7 @@ final class Amendments {
     }
     require(offered.isSignedBy(feed.author, feed.id), "not its author's");
     long others =
-        posts.feeds.of(feed.author.name()).stream()
+        posts.feeds.allOf(feed.author.name()).stream()
             .filter(each -> !each.equals(feed))
             .mapToLong(each -> each.extent.addendum.encoded().length)
             .sum();
@@ -122,7 +122,7 @@ final class Amendments {
             .orElse(Long.MAX_VALUE);
     joins = latest.others();
     omitted = Map.entry(Digest.NONE, List.of());
-    posts.feeds.all().stream()
+    posts.feeds.ofMessages().stream()
         .filter(feed -> feed.extent.lastSentUs > earliestUs)
         .forEach(stirred::add);
     stirred.addAll(posts.feeds.of(context.identity().name()));

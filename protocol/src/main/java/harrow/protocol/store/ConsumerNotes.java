@@ -120,14 +120,14 @@ record ConsumerNotes(Posts posts) {
 
   private void sweep() {
     List<Long> noted = shelf().notes(NoteKinds.ACKNOWLEDGED);
-    if (noted.size() >= posts.feeds.all().size() + SPARE_FEEDS) {
+    if (noted.size() >= posts.feeds.size() + SPARE_FEEDS) {
       absentAmong(noted).forEach(id -> shelf().removeNote(NoteKinds.ACKNOWLEDGED, id));
     }
   }
 
   private Set<Long> absentAmong(List<Long> feeds) {
     Set<Long> absent = new HashSet<>(feeds);
-    posts.feeds.all().forEach(feed -> absent.remove(idOf(Had.FeedName.of(feed))));
+    posts.feeds.ofMessages().forEach(feed -> absent.remove(idOf(Had.FeedName.of(feed))));
     return absent;
   }
 

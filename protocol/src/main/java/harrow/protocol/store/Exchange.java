@@ -246,7 +246,7 @@ final class Exchange {
         fingerprints = records.fingerprints();
       }
       Feeds feeds = kept.get().posts().feeds;
-      return feeds.all().isEmpty()
+      return feeds.isEmpty()
           ? fingerprints
           : Stream.concat(
                   fingerprints.stream(),

@@ -160,6 +160,11 @@ final class Feed {
     return inFlight.remove(seq);
   }
 
+  /** Whether some message of it may be on no other disk. */
+  boolean isUnshared() {
+    return !draft && count > 0 && !unshared.isEmpty();
+  }
+
   boolean isFile() {
     return header.kind() == FeedHeader.Kind.FILE;
   }
@@ -244,6 +249,30 @@ final class Feed {
     replaced.write(out);
     gone.write(out);
     return out.toBytes();
+  }
+
+  /** What holds for this run alone, and so is on the disk only while the feed is paged out. */
+  byte[] encodeRunState() {
+    Writer out = new Writer(32).flag(isOfThisRun).flag(isReissue).flag(isHeaderCopied);
+    out.flag(isOfFormat2).flag(mayBeStale).flag(mayLackHolders).number(withheldSeq);
+    out.flag(isClosed).flag(beganAlone);
+    doubted.stream().sorted().forEach(out::text);
+    return out.toBytes();
+  }
+
+  void readRunState(Reader in) {
+    isOfThisRun = in.flag();
+    isReissue = in.flag();
+    isHeaderCopied = in.flag();
+    isOfFormat2 = in.flag();
+    mayBeStale = in.flag();
+    mayLackHolders = in.flag();
+    withheldSeq = in.number();
+    isClosed = in.flag();
+    beganAlone = in.flag();
+    while (in.remaining() > 0) {
+      doubted.add(in.text());
+    }
   }
 
   static Feed read(Reader in, String group, Authors authors, long epochUs) {

@@ -3,9 +3,13 @@ package harrow.protocol.store;
 import harrow.protocol.kept.Attachment;
 import harrow.protocol.kept.Spans;
 import harrow.protocol.wire.Reader;
+import harrow.protocol.wire.Writer;
 import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +23,12 @@ final class FeedNotes {
   /** The keys of those that are still to be erased. */
   private final Queue<Long> dead = new ArrayDeque<>();
 
+  /** Those, and the keys of feeds that are of no use because of damage. */
+  private final Set<Long> ignored = new HashSet<>();
+
+  /** Tells the run states that this object has written from any others. It is 0 until the first. */
+  private long run;
+
   FeedNotes(Records records) {
     this.records = records;
     rows = records.shelf.posts();
@@ -27,8 +37,7 @@ final class FeedNotes {
   /** The rows of one that cannot be read stay until they expire, since a neighbour may know it. */
   @Nullable Feed load(long key) {
     Feed feed = read(NoteKinds.FEED, key);
-    if (feed == null && read(NoteKinds.FEED_HEADER, key) instanceof Feed bare) {
-      countRows(bare);
+    if (feed == null && fromHeader(key) instanceof Feed bare) {
       return bare;
     }
     if (feed == null ? rows.numbersIn(key).isEmpty() : feed.draft) {
@@ -40,6 +49,56 @@ final class FeedNotes {
       feed.isRecounted = true;
     }
     return feed;
+  }
+
+  List<Long> keys() {
+    return records.shelf.notes(NoteKinds.FEED);
+  }
+
+  /** That feed's notes may be on the disk, but it is not to be paged in. */
+  void ignore(long key) {
+    ignored.add(key);
+  }
+
+  /** A feed that was paged out, as it was then. */
+  @Nullable Feed reload(long key) {
+    Feed feed = ignored.contains(key) ? null : read(NoteKinds.FEED, key);
+    if (feed == null && !ignored.contains(key)) {
+      feed = fromHeader(key);
+    }
+    if (feed != null && records.shelf.note(NoteKinds.FEED_RUN_STATE, key) instanceof byte[] note) {
+      Reader in = new Reader(note);
+      if (in.id() == run) {
+        feed.readRunState(in);
+      }
+    }
+    return feed;
+  }
+
+  /** Returns whether {@link #reload} will give the feed as it is now. */
+  boolean writeBack(Feed feed, boolean mayWrite) {
+    Feed stored = reload(feed.key());
+    boolean isSaved =
+        stored != null && Arrays.equals(stored.encode(rows.epochUs()), feed.encode(rows.epochUs()));
+    if (!isSaved && mayWrite) {
+      save(feed);
+    }
+    byte[] state = feed.encodeRunState();
+    boolean isStateSaved = stored != null && Arrays.equals(stored.encodeRunState(), state);
+    if (!isStateSaved && mayWrite) {
+      run = run == 0 ? rows.random() : run;
+      records.shelf.putNote(
+          NoteKinds.FEED_RUN_STATE, feed.key(), new Writer(32).id(run).raw(state).toBytes());
+    }
+    return mayWrite || (isSaved && isStateSaved);
+  }
+
+  private @Nullable Feed fromHeader(long key) {
+    Feed bare = read(NoteKinds.FEED_HEADER, key);
+    if (bare != null) {
+      countRows(bare);
+    }
+    return bare;
   }
 
   private @Nullable Feed read(int kind, long key) {
@@ -85,6 +144,7 @@ final class FeedNotes {
   void erase(Feed feed) {
     if (feed.count > 0) {
       dead.add(feed.key());
+      ignore(feed.key());
     } else {
       eraseNotes(feed.key());
     }
@@ -102,14 +162,17 @@ final class FeedNotes {
   /** It has been learned afresh. */
   void revive(Feed bare) {
     dead.remove(bare.key());
+    ignored.remove(bare.key());
     countRows(bare);
   }
 
   private void eraseNotes(long key) {
+    ignored.remove(key);
     for (int kind :
         List.of(
             NoteKinds.FEED,
             NoteKinds.FEED_HEADER,
+            NoteKinds.FEED_RUN_STATE,
             NoteKinds.RECEIPTS,
             NoteKinds.FORMAT_2_RECEIPTS)) {
       records.shelf.removeNote(kind, key);

@@ -4,7 +4,6 @@ import harrow.protocol.kept.Digest;
 import harrow.protocol.kept.MessageId;
 import harrow.protocol.kept.Recipients;
 import harrow.protocol.kept.Spans;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -12,15 +11,16 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All the feeds of one group that this node knows of. They are in memory, and their messages are
- * not.
+ * All the feeds of one group that this node knows of. Any of them may be {@linkplain FeedTable
+ * paged out}, so a job that runs often should list no files.
  */
 final class Feeds {
   /** The positions of feeds, after those of the {@linkplain RecordKind records}. */
@@ -32,16 +32,16 @@ final class Feeds {
   static final Range FILES = Range.ofKind(FILES_KIND);
 
   /**
-   * A feed takes some 600 bytes. At either bound the longest idle goes, and if none is idle the new
-   * one is refused.
+   * The group in use may have all its feeds in memory. At either bound the longest idle goes, and
+   * if none is idle the new one is refused.
    */
   private static final int MAX_FEEDS = 8192;
 
   private static final int MAX_FEEDS_OF_AUTHOR = 1024;
 
-  /** One author's feeds. */
-  static final class Share {
-    final List<Feed> feeds = new ArrayList<>();
+  /** What one author's feeds come to. */
+  private static final class Share {
+    int feeds;
     long bytes;
   }
 
@@ -49,10 +49,11 @@ final class Feeds {
   private final Records records;
   final FeedNotes notes;
   private final Limits limits;
-  private final NavigableMap<Long, Feed> byPosition = new TreeMap<>();
-  private final Map<Long, Feed> byKey = new HashMap<>();
+  private final FeedTable messageFeeds;
+  private final FeedTable fileFeeds;
   private final Map<String, Share> shares = new HashMap<>();
   private final Set<Feed> changed = new LinkedHashSet<>();
+  private int size;
   private long bytes;
   private long messages;
   private long version;
@@ -62,11 +63,15 @@ final class Feeds {
     this.entitlement = entitlement;
     this.limits = limits;
     notes = new FeedNotes(records);
+    messageFeeds = new FeedTable(notes, false);
+    fileFeeds = new FeedTable(notes, true);
     Map<Digest, Boolean> listed = new HashMap<>();
-    for (long key : records.shelf.notes(NoteKinds.FEED)) {
+    for (long key : notes.keys()) {
       if (notes.load(key) instanceof Feed feed
           && listed.computeIfAbsent(feed.header.recipients(), id -> entitlement.find(id) != null)) {
         index(feed);
+      } else {
+        notes.ignore(key);
       }
     }
   }
@@ -76,11 +81,15 @@ final class Feeds {
   }
 
   private void index(Feed feed) {
-    byPosition.put(feed.position(), feed);
-    byKey.put(feed.key(), feed);
-    shareOf(feed.author.name()).feeds.add(feed);
+    tableOf(feed).add(feed);
+    size++;
+    shareOf(feed.author.name()).feeds++;
     total(feed, feed.count, feed.bytes);
     version++;
+  }
+
+  private FeedTable tableOf(Feed feed) {
+    return feed.isFile() ? fileFeeds : messageFeeds;
   }
 
   private Share shareOf(String author) {
@@ -95,10 +104,10 @@ final class Feeds {
 
   /** Adds a feed whose signature has been checked, and returns whether there was room for it. */
   boolean add(Feed feed, Recipients recipients, int slack) {
-    if (byKey.containsKey(feed.key())
-        || byPosition.containsKey(feed.position())
-        || !makeRoom(shareOf(feed.author.name()).feeds, slack * MAX_FEEDS_OF_AUTHOR)
-        || !makeRoom(all(), slack * MAX_FEEDS)) {
+    String author = feed.author.name();
+    if (find(feed.key()) != null
+        || !makeRoom(shareOf(author).feeds, slack * MAX_FEEDS_OF_AUTHOR, () -> allOf(author))
+        || !makeRoom(size, slack * MAX_FEEDS, this::all)) {
       return false;
     }
     records.savedClock.save();
@@ -110,26 +119,29 @@ final class Feeds {
     return true;
   }
 
-  private boolean makeRoom(Collection<Feed> feeds, int most) {
-    if (feeds.size() >= most) {
-      feeds.stream()
-          .filter(feed -> feed.count == 0)
-          .min(Comparator.comparingLong(feed -> feed.activeUs))
-          .ifPresent(this::remove);
+  private boolean makeRoom(int count, int most, Supplier<Collection<Feed>> feeds) {
+    if (count < most) {
+      return true;
     }
-    return feeds.size() < most;
+    Optional<Feed> idlest =
+        feeds.get().stream()
+            .filter(feed -> feed.count == 0)
+            .min(Comparator.comparingLong(feed -> feed.activeUs));
+    idlest.ifPresent(this::remove);
+    return idlest.isPresent() && count == most;
   }
 
   void remove(Feed feed) {
-    byPosition.remove(feed.position());
-    byKey.remove(feed.key());
+    tableOf(feed).remove(feed);
     changed.remove(feed);
-    shareOf(feed.author.name()).feeds.remove(feed);
+    size--;
+    shareOf(feed.author.name()).feeds--;
     total(feed, -feed.count, -feed.bytes);
     version++;
     notes.erase(feed);
     Digest list = feed.header.recipients();
-    if (all().stream().noneMatch(other -> other.header.recipients().equals(list))) {
+    Predicate<Feed> usesList = other -> other.header.recipients().equals(list);
+    if (ofMessages().stream().noneMatch(usesList) && in(FILES).stream().noneMatch(usesList)) {
       entitlement.remove(list);
     }
   }
@@ -155,7 +167,8 @@ final class Feeds {
     long excess = shareOf(author).bytes + size - slack * limits.authorKeptBytes();
     // What a lost device has left behind takes nothing from its replacement's share.
     return excess > 0
-            && excess > of(author).stream().filter(this::isVoid).mapToLong(feed -> feed.bytes).sum()
+            && excess
+                > allOf(author).stream().filter(this::isVoid).mapToLong(feed -> feed.bytes).sum()
         ? "%s has used its %d MiB for kept messages in %s; wait for some to expire"
             .formatted(author, limits.authorKeptBytes() >> 20, records.group)
         : null;
@@ -167,6 +180,8 @@ final class Feeds {
   }
 
   void touch(Feed feed) {
+    // Its holder may have changed it while it was paged out.
+    var _ = tableOf(feed).find(feed.key());
     changed.add(feed);
   }
 
@@ -179,11 +194,14 @@ final class Feeds {
   }
 
   @Nullable Feed find(long key) {
-    return byKey.get(key);
+    if (fileFeeds.findInMemory(key) instanceof Feed file) {
+      return file;
+    }
+    return messageFeeds.find(key) instanceof Feed feed ? feed : fileFeeds.find(key);
   }
 
   @Nullable Feed find(Digest id) {
-    return byKey.get(id.low()) instanceof Feed feed && feed.id.equals(id) ? feed : null;
+    return find(id.low()) instanceof Feed feed && feed.id.equals(id) ? feed : null;
   }
 
   @Nullable Feed find(MessageId id) {
@@ -193,17 +211,74 @@ final class Feeds {
         .orElse(null);
   }
 
+  /** That author's feeds of messages, and not of files. */
   List<Feed> of(String author) {
-    return shares.get(author) instanceof Share share ? share.feeds : List.of();
+    return messageFeeds.of(author);
+  }
+
+  List<Feed> allOf(String author) {
+    return joined(of(author), fileFeeds.of(author));
+  }
+
+  Collection<Feed> ofMessages() {
+    return messageFeeds.byPosition().values();
   }
 
   Collection<Feed> all() {
-    return byPosition.values();
+    return joined(ofMessages(), in(FILES));
   }
 
   /** By position. */
   Collection<Feed> in(Range range) {
-    return byPosition.subMap(range.from(), range.to()).values();
+    if (range.from() < FILES.from() && range.to() > FILES.from()) {
+      return joined(
+          in(new Range(range.from(), FILES.from())), in(new Range(FILES.from(), range.to())));
+    }
+    FeedTable table = range.from() < FILES.from() ? messageFeeds : fileFeeds;
+    return table.byPosition().subMap(range.from(), range.to()).values();
+  }
+
+  private static List<Feed> joined(Collection<Feed> first, Collection<Feed> second) {
+    return Stream.concat(first.stream(), second.stream()).toList();
+  }
+
+  boolean isEmpty() {
+    return size == 0;
+  }
+
+  int size() {
+    return size;
+  }
+
+  int inMemory() {
+    return messageFeeds.inMemory() + fileFeeds.inMemory();
+  }
+
+  boolean isInMemory(Feed feed) {
+    return feed.equals(tableOf(feed).findInMemory(feed.key()));
+  }
+
+  List<Feed> inMemoryOf(String author) {
+    return joined(messageFeeds.inMemoryOf(author), fileFeeds.inMemoryOf(author));
+  }
+
+  boolean hasUnsharedPagedOut() {
+    return messageFeeds.hasUnsharedPagedOut() || fileFeeds.hasUnsharedPagedOut();
+  }
+
+  /** Those that an open transaction, upload or send is using stay. */
+  void pageOut(boolean files, boolean mayWrite) {
+    (files ? fileFeeds : messageFeeds)
+        .pageOut(feed ->
+            !changed.contains(feed)
+                && !feed.draft
+                && feed.inFlight.isEmpty()
+                && notes.writeBack(feed, mayWrite));
+  }
+
+  void forgetUnheld() {
+    messageFeeds.forgetUnheld();
+    fileFeeds.forgetUnheld();
   }
 
   /** A thief could backdate a message, so a revoked author's go no further. */
@@ -224,8 +299,8 @@ final class Feeds {
     Map<List<Object>, Set<String>> covered = new HashMap<>();
     Set<List<Object>> seen = new HashSet<>();
     List<Feed> empty =
-        all().stream()
-            .filter(feed -> feed.count == 0 && lastGone(feed) > 0 && !feed.isFile())
+        ofMessages().stream()
+            .filter(feed -> feed.count == 0 && lastGone(feed) > 0)
             .sorted(Comparator.comparingLong(feed -> -feed.header.baseUs()))
             .toList();
     for (Feed feed : empty) {
@@ -291,7 +366,7 @@ final class Feeds {
     List<Long> lists =
         !withLists
             ? List.of()
-            : all().stream()
+            : ofMessages().stream()
                 .sorted(Comparator.comparingLong(feed -> -feed.activeUs))
                 .map(feed -> feed.header.recipients().low())
                 .distinct()

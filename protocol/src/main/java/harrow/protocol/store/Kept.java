@@ -105,7 +105,7 @@ public final class Kept {
               posts,
               new PostWriter(context, posts, recovery::footing),
               new Receipts(context.identity().name(), posts, exchange, polls));
-      changed |= !posts.feeds.all().isEmpty();
+      changed |= !posts.feeds.isEmpty();
     }
     return loaded;
   }
@@ -120,6 +120,24 @@ public final class Kept {
         live.recent.deliveries,
         polls.cache(),
         loaded == null ? List.of() : loaded.posts.feeds.entitlement.cache());
+  }
+
+  public int feedsInMemory() {
+    return loaded == null ? 0 : loaded.posts.feeds.inMemory();
+  }
+
+  /** See {@link FeedPager}. It pages out the feeds of files, or else those of messages. */
+  void pageOut(boolean files) {
+    if (loaded != null) {
+      loaded.posts.feeds.pageOut(files, context.storage().hasRoom());
+      loaded.receipts.onPagedOut();
+    }
+  }
+
+  void forgetUnheldFeeds() {
+    if (loaded != null) {
+      loaded.posts.feeds.forgetUnheld();
+    }
   }
 
   public LiveIntake live() {
@@ -155,7 +173,7 @@ public final class Kept {
       onHoldersLost();
     }
     bypass.forget();
-    if (differs && loaded != null && !loaded.posts.feeds.all().isEmpty()) {
+    if (differs && loaded != null && !loaded.posts.feeds.isEmpty()) {
       changed = true;
       exchange.announce();
     }
@@ -165,7 +183,7 @@ public final class Kept {
   public void onRestarted(String device) {
     posts()
         .feeds
-        .of(context.identity().name())
+        .allOf(context.identity().name())
         .forEach(feed -> {
           feed.doubted.add(device);
           feed.mayLackHolders = true;
@@ -219,7 +237,7 @@ public final class Kept {
     if (owesReview) {
       owesReview = false;
       receipts().reviewHolders();
-      changed |= !posts.feeds.all().isEmpty();
+      changed |= !posts.feeds.isEmpty();
     }
     if (posts.takeDamage()) {
       exchange.onDamage();
@@ -245,7 +263,7 @@ public final class Kept {
     nextUs = Math.min(nextUs, outsiders.advance());
     posts.provisional.saveSettled();
     recovery.advance();
-    if (posts.feeds.all().isEmpty()) {
+    if (posts.feeds.isEmpty()) {
       return nextUs;
     }
     if (!records.revocations.areNoted() && context.storage().hasRoom()) {

@@ -12,6 +12,7 @@ public final class NoteKinds {
   static final int CLOCK = 7;
   static final int REVOCATION = 8;
   static final int FEED_HEADER = 9;
+  static final int FEED_RUN_STATE = 30;
   static final int OVERWRITTEN = 14;
   static final int OWN_VALUE = 15;
   static final int EXPIRED_KEY = 16;

@@ -181,7 +181,7 @@ final class Outsiders {
     if (!gives) {
       return partner.pulledFingerprint(RecordKind.CLAIM.code());
     }
-    return kept.posts().feeds.all().stream()
+    return kept.posts().feeds.ofMessages().stream()
             .anyMatch(feed -> feed.header.kind() == FeedHeader.Kind.KEYED)
         ? records.shelf.fingerprint(RecordKind.CLAIM.range())
         : 0;

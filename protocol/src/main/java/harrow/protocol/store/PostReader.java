@@ -132,7 +132,8 @@ public final class PostReader {
     Set<String> authors = new TreeSet<>();
     LongSummaryStatistics losses = new LongSummaryStatistics();
     // A page without holes has lost nothing.
-    for (Feed feed : end - after > page.entries.size() ? posts.feeds.all() : List.<Feed>of()) {
+    for (Feed feed :
+        end - after > page.entries.size() ? posts.feeds.ofMessages() : List.<Feed>of()) {
       long lost = lastLost.applyAsLong(feed);
       if (lost > after && lost <= end && missed.test(feed)) {
         authors.add(feed.author.name());

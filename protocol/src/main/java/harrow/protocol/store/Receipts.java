@@ -53,6 +53,12 @@ public final class Receipts {
     long dueUs;
     long gapUs = FIRST_GAP_US;
 
+    void onPolled(int members, long nowUs) {
+      notBeforeUs = nowUs + GAP_FOR_ANSWER_US * members;
+      dueUs = Math.max(notBeforeUs, nowUs + gapUs);
+      gapUs = Math.min(2 * gapUs, LONGEST_GAP_US);
+    }
+
     void hurry() {
       dueUs = notBeforeUs;
       gapUs = FIRST_GAP_US;
@@ -67,6 +73,9 @@ public final class Receipts {
   private final Map<Feed, Schedule> schedules = new LinkedHashMap<>();
   private final Set<Feed> unpolled = new LinkedHashSet<>();
   private long unaskedUs = NEVER;
+
+  /** The feeds that are paged out share this one, so that they take no memory. */
+  private final Schedule backlog = new Schedule();
 
   Receipts(String self, Posts posts, Exchange exchange, ReceiptPolls polls) {
     this.self = self;
@@ -140,7 +149,7 @@ public final class Receipts {
 
   /** Works out afresh which of this node's messages no device that still belongs has signed for. */
   void reviewHolders() {
-    posts.feeds.of(self).forEach(this::reviewHolders);
+    posts.feeds.allOf(self).forEach(this::reviewHolders);
   }
 
   private void reviewHolders(Feed feed) {
@@ -213,15 +222,19 @@ public final class Receipts {
 
   void onNeighbours() {
     schedules.values().forEach(Schedule::hurry);
+    backlog.hurry();
+  }
+
+  /** A client that still wants the receipts of such a feed asks again. */
+  void onPagedOut() {
+    schedules.keySet().removeIf(feed -> !posts.feeds.isInMemory(feed));
+    unpolled.removeIf(feed -> !posts.feeds.isInMemory(feed));
   }
 
   /** Whether some message of this node's own may be on no other disk. */
-  boolean isSoleHolder() {
-    return posts.feeds.of(self).stream().anyMatch(Receipts::isUnshared);
-  }
-
-  private static boolean isUnshared(Feed feed) {
-    return !feed.draft && feed.count > 0 && !feed.unshared.isEmpty();
+  public boolean isSoleHolder() {
+    return posts.feeds.hasUnsharedPagedOut()
+        || posts.feeds.inMemoryOf(self).stream().anyMatch(Feed::isUnshared);
   }
 
   /** Sends the polls that are due, and returns when more will be. */
@@ -233,8 +246,9 @@ public final class Receipts {
           want(feed, feed.had.last(), feed.had.last(), feed.isFile() ? INTEREST_US : FIRST_GAP_US));
       unpolled.clear();
     }
-    for (Feed feed : posts.feeds.of(self)) {
-      if (isUnshared(feed) && !schedules.containsKey(feed)) {
+    long backlogUs = pollBacklog(nowUs);
+    for (Feed feed : posts.feeds.inMemoryOf(self)) {
+      if (feed.isUnshared() && !schedules.containsKey(feed)) {
         schedules.computeIfAbsent(feed, _ -> new Schedule()).dueUs = nowUs + HANDOVER_US;
         if (feed.isFile()) {
           onSent(feed);
@@ -243,18 +257,32 @@ public final class Receipts {
     }
     schedules
         .entrySet()
-        .removeIf(each -> nowUs >= each.getValue().wantedUntilUs && !isUnshared(each.getKey()));
-    long nextUs = unaskedUs;
+        .removeIf(each -> nowUs >= each.getValue().wantedUntilUs && !each.getKey().isUnshared());
+    long nextUs = Math.min(unaskedUs, backlogUs);
     for (Map.Entry<Feed, Schedule> each : schedules.entrySet()) {
       Schedule schedule = each.getValue();
       if (nowUs >= schedule.dueUs) {
-        schedule.notBeforeUs = nowUs + GAP_FOR_ANSWER_US * poll(each.getKey(), schedule, nowUs);
-        schedule.dueUs = Math.max(schedule.notBeforeUs, nowUs + schedule.gapUs);
-        schedule.gapUs = Math.min(2 * schedule.gapUs, LONGEST_GAP_US);
+        schedule.onPolled(poll(each.getKey(), schedule, nowUs), nowUs);
       }
       nextUs = Math.min(nextUs, schedule.dueUs);
     }
     return nextUs;
+  }
+
+  /** Returns when the next poll for the feeds that are paged out is due. */
+  private long pollBacklog(long nowUs) {
+    if (exchange.partners().isEmpty()) {
+      return NEVER;
+    }
+    if (nowUs >= backlog.dueUs && posts.feeds.hasUnsharedPagedOut()) {
+      int asked = 0;
+      for (Feed feed : posts.feeds.allOf(self)) {
+        asked += feed.isUnshared() && !schedules.containsKey(feed) ? poll(feed, backlog, nowUs) : 0;
+      }
+      backlog.onPolled(asked, nowUs);
+    }
+    // Those that are in memory now may be paged out before their own polls are due.
+    return backlog.dueUs > nowUs && isSoleHolder() ? backlog.dueUs : NEVER;
   }
 
   /** Only to learn that somebody has a message, it is enough to ask the neighbours. */

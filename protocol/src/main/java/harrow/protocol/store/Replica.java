@@ -141,7 +141,7 @@ public final class Replica {
   }
 
   boolean awaitsExpiry() {
-    return records.shelf.nextDueUs() != NEVER || !kept.posts().feeds.all().isEmpty();
+    return records.shelf.nextDueUs() != NEVER || !kept.posts().feeds.isEmpty();
   }
 
   /** The node has delivered a record with that time, whether or not it could be stored. */

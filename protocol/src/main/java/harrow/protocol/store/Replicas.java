@@ -103,6 +103,7 @@ public final class Replicas {
   private final Set<Replica> touched = new LinkedHashSet<>();
   private final List<Runnable> unsaid = new ArrayList<>();
   private final Caches caches = new Caches();
+  private final FeedPager pager;
   private long lastSerial;
   private long replacements;
   private long waitedUs;
@@ -133,6 +134,7 @@ public final class Replicas {
             () -> ++lastSerial,
             this::mayAsk,
             () -> waitedUs);
+    pager = new FeedPager(limits.feedsInMemory(), touched::add);
   }
 
   private boolean mayAsk(String device) {
@@ -152,6 +154,7 @@ public final class Replicas {
     Replica replica = byGroup.computeIfAbsent(group, _ -> new Replica(context.in(group), group));
     touched.add(replica);
     caches.onJob(byGroup.values());
+    pager.onUse(replica);
     dueUs.put(group, Long.MIN_VALUE);
     return replica;
   }
@@ -164,6 +167,7 @@ public final class Replicas {
     if (!tended) {
       byGroup.remove(group);
       dueUs.remove(group);
+      pager.forget(replica);
     }
     return tended;
   }

@@ -57,7 +57,7 @@ final class TimeOff {
     long leadUs = records.wallUs() - records.nowUs();
     if (Math.abs(leadUs - wallLeadUs) > STEP_US) {
       wallLeadUs = leadUs;
-      posts.feeds.all().forEach(this::review);
+      posts.feeds.ofMessages().forEach(this::review);
     }
     if (unchecked.pollFirstEntry() instanceof Map.Entry<Feed, Long> next) {
       check(next.getKey(), next.getValue());

@@ -59,9 +59,7 @@ public final class Unread {
     Posts posts = kept.posts();
     if (floor == null) {
       ConsumerNotes notes = new ConsumerNotes(posts);
-      posts.feeds.all().stream()
-          .filter(feed -> !feed.isFile())
-          .forEach(feed -> load(notes, Had.FeedName.of(feed)));
+      posts.feeds.ofMessages().forEach(feed -> load(notes, Had.FeedName.of(feed)));
       early.putAll(notes.ofAbsentFeeds(consumer));
       floor = loadPlace(notes);
     }
