@@ -1,9 +1,11 @@
-# B1320: an author's order breaks in a merge after two freezes (open)
+# B1320: an author's order breaks in a merge after a freeze
 
-**Found by** the store's hunt, in seed 1332, one of 2,000. It has not been shown on real processes.
+**Found by** the store's hunt, in seed 1332, and then on real processes.
 
-**How it shows.** An author on a thin link sends a burst in mixed priorities, and it and a second member freeze for 11 s. After the merge, the third member's follower is told an urgent message 5 s before earlier bulk ones, although their author is in its view. Nothing is lost.
+**How it showed.** An author on a thin link sent a burst in mixed priorities and froze. A follower was told the urgent ones without the others. After the merge it was told those as 1, 5, 9, 3, 7.
 
-**Cause.** Not traced. The earlier ones were still open sends of the old view, and the second member had yet to install the new one. No fix was tried.
+**Cause.** A message that had been given up went as soon as its immediate predecessor had been told. That one was mostly an urgent message, which had itself overtaken earlier ones. The hunt's judge compared each message only with the newest, which the split excused.
 
-**Test.** `HuntTest.anAuthorsOrderOutlastsTwoFreezes`. Its seed has passed since the fix of B1200, but that is not proved to have been the cause, so the bug stays listed.
+**Fix.** `Overtaken` holds every stretch that may still come, and nothing passes one while it is within reach. Only the author's listing ends the wait for a stretch, since no offer includes what has yet to go out live. Overflow joins stretches, where it forgot them.
+
+**Test.** `AuthorOrderTest.whatWasGivenUpInManyPlacesComesInOrder`, and `JudgeTest.evenAmongThoseThatItHadGivenUp`.

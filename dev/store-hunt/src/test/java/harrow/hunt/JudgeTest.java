@@ -146,6 +146,19 @@ class JudgeTest {
   }
 
   @Test
+  void evenAmongThoseThatItHadGivenUp() {
+    at("bo", new Fact.View("alone", Set.of("bo"), false));
+    keep("m1", LONG_S, "");
+    keep("m2", LONG_S, "");
+    deliver("m3");
+    at("bo", new Fact.View("healed", Set.of("ana", "bo"), false));
+    at("bo", told(CONSUMER, "m2"), told(FOLLOWER, "m2"), told(CONSUMER, "m1"));
+    at("bo", told(FOLLOWER, "m1"), listed("m1", "m2", "m3"));
+    at("ana", listed("m1", "m2", "m3"));
+    expect(Rule.OUT_OF_ORDER);
+  }
+
+  @Test
   void andOnlyThen() {
     at("bo", new Fact.View("alone", Set.of("bo"), false));
     overtake();

@@ -17,11 +17,38 @@ import harrow.protocol.api.Result;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Judges what consumers and followers are told: all that is owed, once, in order, or a true gap.
  */
 record ReaderJudge(History history, Messages messages, List<Finding> findings) {
+  /**
+   * The newest message of each author that a reader was told in each of its views and connections.
+   * What excuses one of those need not excuse the others.
+   */
+  private static final class Overtakers {
+    private final Map<String, Map<Integer, Message>> byAuthor = new HashMap<>();
+    private int changes;
+
+    void onChange() {
+      changes++;
+    }
+
+    void add(Message message) {
+      byAuthor
+          .computeIfAbsent(message.author(), _ -> new TreeMap<>())
+          .merge(changes, message, ReaderJudge::later);
+    }
+
+    List<Message> of(Message message) {
+      return byAuthor.getOrDefault(message.author(), Map.of()).values().stream()
+          .filter(later -> precedes(message, later))
+          .distinct()
+          .toList();
+    }
+  }
+
   void judge() {
     history.all(Fact.Outcome.class).forEach(this::judgeVisitors);
     for (String device : history.devices()) {
@@ -35,7 +62,7 @@ record ReaderJudge(History history, Messages messages, List<Finding> findings) {
     Map<String, Entry<?>> told = new HashMap<>();
     Map<String, Entry<?>> had = reader == Reader.FOLLOWER ? told : new HashMap<>();
     Map<String, Entry<?>> gaps = new HashMap<>();
-    Map<String, Message> newest = new HashMap<>();
+    Overtakers overtakers = new Overtakers();
     Omissions omissions = new Omissions(history);
     for (Entry<?> entry : history.entries()) {
       if (!entry.device().equals(device)) {
@@ -50,15 +77,16 @@ record ReaderJudge(History history, Messages messages, List<Finding> findings) {
           if (before != null && isRepeat(before, had.get(it.label()), entry)) {
             findings.add(TOLD_TWICE.of("%s, and before %s", entry, before));
           }
-          Message later = newest.merge(message.author(), message, ReaderJudge::later);
-          if (reader == Reader.FOLLOWER && before == null && precedes(message, later)) {
-            Entry<?> overtaker = told.get(later.label());
-            if (!wasGivenUp(message, overtaker)) {
-              judgeOvertaken(message, overtaker, entry);
-            }
+          if (reader == Reader.FOLLOWER && before == null) {
+            overtakers.of(message).stream()
+                .map(later -> told.get(later.label()))
+                .filter(overtaker -> !wasGivenUp(message, overtaker))
+                .forEach(overtaker -> judgeOvertaken(message, overtaker, entry));
           }
+          overtakers.add(message);
           told.put(it.label(), entry);
         }
+        case Fact.View _, Fact.Following _ -> overtakers.onChange();
         case Fact.Gap it when it.reader() == reader -> {
           for (String author : it.authors()) {
             gaps.put(author, entry);

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.node.store.Camp.Node;
+import harrow.protocol.api.Bulk;
 import harrow.protocol.api.Payload;
 import harrow.protocol.api.Priority;
 import harrow.protocol.kept.Body;
@@ -14,6 +15,7 @@ import harrow.protocol.store.HungDisk;
 import harrow.protocol.store.PostReader;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -220,6 +222,32 @@ class AuthorOrderTest extends KeptCamp {
 
     deliver(ana, send(ana, "next"), bo);
     assertThat(told(bo)).endsWith("next");
+  }
+
+  /** The larger burst leaves more holes than a node remembers one by one. */
+  @ParameterizedTest
+  @ValueSource(ints = {5, 700})
+  void whatWasGivenUpInManyPlacesComesInOrder(int holes) {
+    List<LivePost> slow = new ArrayList<>();
+    for (int i = 0; i < holes; i++) {
+      slow.add(hold("slow %04d".formatted(i)));
+      overtake("quick");
+    }
+    meet(List.of(bo, cy), List.of());
+    camp.view = new Bulk.View(camp.view.id() + 1, List.of("bo", "cy"));
+    camp.link(bo, cy);
+    camp.runFor(20 * SECOND);
+    var _ = told(bo);
+    camp.settle();
+    assertThat(told(bo)).filteredOn("quick"::equals).hasSize(holes);
+
+    meet(List.of(ana, bo, cy), List.of());
+    camp.link(ana, bo);
+    for (List<LivePost> part : List.of(slow.subList(2, holes), slow.subList(0, 2))) {
+      ana.tell(replica -> part.forEach(live -> replica.kept().live().onOutcome(live.id("ana"))));
+      camp.runFor(40 * SECOND);
+    }
+    assertThat(told(bo)).filteredOn(text -> text.startsWith("slow")).hasSize(holes).isSorted();
   }
 
   @Test

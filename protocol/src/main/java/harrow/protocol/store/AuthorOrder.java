@@ -31,8 +31,6 @@ final class AuthorOrder {
    */
   static final long READING_US = 10 * SECOND;
 
-  private record Waiting(Feed feed, PostStorage.Row row, Post post, boolean follows) {}
-
   /** The wait for one author's earlier messages. */
   private static final class Wait {
     /** The view in which the last of the waiting ones came, or the first without their author. */
@@ -59,8 +57,7 @@ final class AuthorOrder {
     /** The first that could not be let through, unless it is this node's own and in flight. */
     @Nullable Feed feed;
 
-    long seq;
-    long timeUs;
+    @Nullable Post post;
     long askUs;
     long gapUs = FIRST_GAP_US;
   }
@@ -83,6 +80,9 @@ final class AuthorOrder {
 
   /** The time of each author's latest message that has been let through. */
   private final Map<String, Long> releasedUs = new HashMap<>();
+
+  /** The last view of this run in which each author's earlier ones were out of reach. */
+  private final Map<String, Long> givenUpIn = new HashMap<>();
 
   /** The authors that may have waiting messages. */
   private final Map<String, Wait> waits = new LinkedHashMap<>();
@@ -110,7 +110,7 @@ final class AuthorOrder {
     this.omissions = omissions;
     this.farHolders = farHolders;
     rows = records.shelf.posts();
-    overtaken = new Overtaken(records.shelf, reach::view);
+    overtaken = new Overtaken(records.shelf);
     feeds.all().forEach(feed -> releasedUs.merge(feed.author.name(), feed.releasedUs, Math::max));
     for (long key : rows.feedsWithWaiting()) {
       if (feeds.find(key) instanceof Feed feed) {
@@ -132,9 +132,7 @@ final class AuthorOrder {
   /** Gives a new message its arrival, or has it wait. */
   long admit(Feed feed, Post post, boolean late, boolean unread) {
     String author = feed.author.name();
-    if (waits.containsKey(author)
-        || feed.inFlight.contains(post.seq())
-        || !follows(feed, post, 0)) {
+    if (waits.containsKey(author) || feed.inFlight.contains(post.seq()) || !follows(feed, post)) {
       Wait wait = await(author, late || post.seq() == 1 ? 0 : FIRST_GAP_US);
       wait.cameLive |= !late;
       if (!late && reach.isHung(author)) {
@@ -145,21 +143,25 @@ final class AuthorOrder {
     return release(feed, post, unread);
   }
 
-  /**
-   * Whether the messages before it have been let through.
-   *
-   * @param freedUs the time of the last that is about to be, or 0
-   */
-  private boolean follows(Feed feed, Post post, long freedUs) {
+  /** Whether all earlier messages of its author have been let through, or are out of reach. */
+  private boolean follows(Feed feed, Post post) {
+    String author = feed.author.name();
     if (feed.mayFollowLost && post.seq() == 1) {
       return false;
     }
-    long lastUs = Math.max(releasedUs(feed.author.name()), freedUs);
-    if (post.timeUs() > lastUs) {
-      return post.previousUs() <= lastUs && overtaken.firstUs(feed.author.name()).isEmpty();
+    if (post.timeUs() > releasedUs(author)) {
+      return post.previousUs() <= releasedUs(author)
+          && (isOutOfReach(author) || !overtaken.hasAnyBefore(author, post));
     }
-    // It was given up for lost, and so the one before it may have been too.
-    return post.previousUs() <= freedUs || hasArrival(post.previousUs());
+    // It was given up for lost, so it has a holder within reach that may have earlier ones too.
+    return !overtaken.hasAnyBefore(author, post)
+        && (post.previousUs() == 0 || hasArrival(post.previousUs()));
+  }
+
+  private boolean isOutOfReach(String author) {
+    return givenUpIn.get(author) instanceof Long view
+        && view == reach.view()
+        && !reach.isPresent(author);
   }
 
   private boolean hasArrival(long timeUs) {
@@ -180,7 +182,9 @@ final class AuthorOrder {
 
   private long release(Feed feed, Post post, boolean unread) {
     long timeUs = post.timeUs();
-    overtaken.onFilled(feed.author.name(), post.previousUs(), timeUs);
+    if (overtaken.contains(feed.author.name(), timeUs)) {
+      overtaken.remove(feed.author.name(), Math.min(post.previousUs(), timeUs - 1), timeUs);
+    }
     feed.releasedUs = Math.max(feed.releasedUs, timeUs);
     feeds.touch(feed);
     releasedUs.merge(feed.author.name(), timeUs, Math::max);
@@ -234,7 +238,7 @@ final class AuthorOrder {
               && listing.omittedAgeMs() != Listing.NONE_OMITTED
               && omissions.mayHaveBelonged(author, records.nowUs() - listing.omittedAgeMs() * MS);
       if (listing != null && listing.whole()) {
-        overtaken.onListing(author, listing);
+        overtaken.narrow(author, listing, this::hasArrival);
       }
       stirred.add(author);
     }
@@ -280,8 +284,8 @@ final class AuthorOrder {
                 && ((present && wait.unlistedUpToUs == 0)
                     || author.equals(self)
                     || (reach.isSteady() && !farHolders.mayHave(author))));
-    if (hasAll && present && wait.listing != null) {
-      overtaken.onAllGiven(author);
+    if (hasAll && present && wait.listing != null && !wait.listing.whole()) {
+      overtaken.narrow(author, wait.listing, this::hasArrival);
     }
     boolean givesUp =
         hasAll
@@ -293,7 +297,7 @@ final class AuthorOrder {
       hasAll = nowUs >= endUs;
     }
     if ((stirred.remove(author)
-            || (wait.feed != null && isNext(author, wait, releasedUs(author), wait.timeUs, hasAll)))
+            || (wait.feed != null && wait.post != null && isNext(author, wait, wait.post, hasAll)))
         && releaseSome(author, wait, hasAll)) {
       return nowUs;
     }
@@ -303,7 +307,7 @@ final class AuthorOrder {
       feeds.touch(wait.feed);
     }
     wait.awaitsReader = givesUp;
-    if (!present || !(wait.feed instanceof Feed feed)) {
+    if (!present || !(wait.feed instanceof Feed feed) || !(wait.post instanceof Post post)) {
       return endUs > nowUs ? endUs : NEVER;
     }
     if (nowUs >= wait.askUs) {
@@ -312,27 +316,37 @@ final class AuthorOrder {
               .mapToLong(each -> each.isFile() ? 0 : each.latestUs)
               .max()
               .orElse(0);
-      reach.polls.askAuthor(
-          feed, wait.seq, overtaken.firstUs(author).orElse(releasedUs(author)), latestUs);
+      reach.polls.askAuthor(feed, post.seq(), toldUpToUs(author), latestUs);
       wait.askUs = nowUs + wait.gapUs;
       wait.gapUs = Math.min(2 * wait.gapUs, LONGEST_GAP_US);
     }
     return Math.min(wait.askUs, doubtsHang ? wait.doubtsHangUntilUs : NEVER);
   }
 
+  /** No message of that author up to this time is awaited. */
+  private long toldUpToUs(String author) {
+    return overtaken.firstUs(author).orElse(releasedUs(author));
+  }
+
   /**
-   * Whether no holder within reach has a message for this node between those two.
+   * Whether no holder within reach has an earlier message for this node.
    *
    * @param hasAll whether this node has all that they have offered
    */
-  private boolean isNext(String author, Wait wait, long lastUs, long timeUs, boolean hasAll) {
-    if (!hasAuthorsWord(wait, timeUs) || timeUs <= lastUs) {
+  private boolean isNext(String author, Wait wait, Post post, boolean hasAll) {
+    if (!hasAuthorsWord(wait, post.timeUs())) {
+      return hasAll;
+    }
+    // Only the author's listing covers what has yet to go out, since no offer includes that.
+    if (overtaken.hasAnyBefore(author, post)) {
+      return false;
+    }
+    if (post.timeUs() <= releasedUs(author)) {
       return hasAll;
     }
     return wait.listing instanceof Listing listing
-        && listing.showsNoneBetween(lastUs, timeUs)
-        && ((listing.whole() && !wait.mayBeLeftOut && overtaken.firstUs(author).isEmpty())
-            || hasAll);
+        && listing.showsNoneBetween(releasedUs(author), post.timeUs())
+        && ((listing.whole() && !wait.mayBeLeftOut) || hasAll);
   }
 
   /** Whether it is for the author to say what comes before that time. */
@@ -342,63 +356,86 @@ final class AuthorOrder {
 
   /** Returns whether it has stopped only to give other work its turn. */
   private boolean releaseSome(String author, Wait wait, boolean hasAll) {
-    List<Waiting> free = new ArrayList<>();
-    boolean[] more = {false};
-    int[] bytes = {0};
     wait.feed = null;
+    wait.post = null;
+    int messages = 0;
+    int bytes = 0;
+    // The pages grow, since most looks end at the first message.
+    while (messages < Posts.BATCH_ROWS && bytes < Posts.BATCH_BYTES) {
+      List<HeldPost> page = firstWaiting(author, messages + 1, Posts.BATCH_BYTES - bytes);
+      if (page.isEmpty()) {
+        waits.remove(author);
+        return false;
+      }
+      for (HeldPost held : page) {
+        if (held.feed().inFlight.contains(held.post().seq())) {
+          return false;
+        }
+        boolean follows = follows(held.feed(), held.post());
+        if (!follows && !isNext(author, wait, held.post(), hasAll)) {
+          stopAt(held, wait, messages > 0);
+          return false;
+        }
+        if (!follows) {
+          skipTo(held, wait);
+        }
+        letThrough(held);
+        messages++;
+        bytes += held.row().bytes().length;
+      }
+    }
+    return true;
+  }
+
+  private List<HeldPost> firstWaiting(String author, int most, int mostBytes) {
+    List<HeldPost> page = new ArrayList<>();
+    int[] bytes = {0};
     rows.waiting(
         author,
         row -> {
-          if (!(feeds.find(row.feed()) instanceof Feed feed)) {
-            return true;
+          if (feeds.find(row.feed()) instanceof Feed feed) {
+            page.add(HeldPost.of(feed, row));
+            bytes[0] += row.bytes().length;
           }
-          long freedUs = free.isEmpty() ? 0 : free.getLast().row.timeUs();
-          more[0] = isBatch(free.size(), bytes[0]) || feed.inFlight.contains(row.seq());
-          Post post = HeldPost.of(feed, row).post();
-          boolean follows = follows(feed, post, freedUs);
-          if (!more[0]
-              && !follows
-              && !isNext(
-                  author, wait, Math.max(releasedUs(author), freedUs), row.timeUs(), hasAll)) {
-            more[0] = true;
-            wait.feed = feed;
-            wait.seq = row.seq();
-            wait.timeUs = row.timeUs();
-          }
-          bytes[0] += more[0] ? 0 : row.bytes().length;
-          return !more[0] && free.add(new Waiting(feed, row, post, follows));
+          return page.size() < most && bytes[0] < mostBytes;
         });
-    free.forEach(each -> letThrough(each, wait));
-    if (!more[0]) {
-      waits.remove(author);
-    } else if (wait.feed != null && wait.listing != null && wait.timeUs > wait.listing.upToUs()) {
+    return page;
+  }
+
+  private void stopAt(HeldPost held, Wait wait, boolean hasProgressed) {
+    String author = held.feed().author.name();
+    wait.feed = held.feed();
+    wait.post = held.post();
+    boolean needsListing =
+        wait.listing instanceof Listing listing
+            && (overtaken.hasAnyBefore(author, held.post())
+                ? hasProgressed || toldUpToUs(author) >= listing.upToUs()
+                : held.row().timeUs() > listing.upToUs());
+    if (needsListing) {
       wait.listing = null;
-      wait.askUs = records.nowUs() + (free.isEmpty() ? FIRST_GAP_US : 0);
+      wait.askUs = records.nowUs() + (hasProgressed ? 0 : FIRST_GAP_US);
       wait.gapUs = FIRST_GAP_US;
     }
-    return isBatch(free.size(), bytes[0]);
   }
 
-  private static boolean isBatch(int messages, int bytes) {
-    return messages >= Posts.BATCH_ROWS || bytes >= Posts.BATCH_BYTES;
-  }
-
-  private void letThrough(Waiting message, Wait wait) {
-    String author = message.feed.author.name();
-    PostStorage.Row row = message.row;
-    if (!message.follows) {
-      beforeHole.accept(author);
-    }
-    long previousUs = message.post.previousUs();
-    if (!message.follows && !hasAuthorsWord(wait, row.timeUs()) && !author.equals(self)) {
-      overtaken.onOutOfReach(author);
-      if (previousUs > releasedUs(author) && previousUs < row.timeUs()) {
-        overtaken.add(author, releasedUs(author), previousUs);
+  /** That message is about to be told without an earlier one. */
+  private void skipTo(HeldPost held, Wait wait) {
+    String author = held.feed().author.name();
+    Post post = held.post();
+    beforeHole.accept(author);
+    if (!hasAuthorsWord(wait, post.timeUs()) && !author.equals(self)) {
+      givenUpIn.put(author, reach.view());
+      if (post.previousUs() > releasedUs(author) && post.previousUs() < post.timeUs()) {
+        overtaken.add(author, releasedUs(author), post.previousUs());
       }
     }
-    rows.place(row.feed(), row.seq(), release(message.feed, message.post, row.unread()));
+  }
+
+  private void letThrough(HeldPost held) {
+    PostStorage.Row row = held.row();
+    rows.place(row.feed(), row.seq(), release(held.feed(), held.post(), row.unread()));
     if (row.dueUs() < records.nowUs() + READING_US / 50) {
-      long leftUs = HeldPost.of(message.feed, row).leftUs(records.nowUs());
+      long leftUs = held.leftUs(records.nowUs());
       rows.rewrite(
           row.feed(),
           row.seq(),

@@ -1,102 +1,121 @@
 package harrow.protocol.store;
 
+import harrow.protocol.kept.Post;
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.OptionalLong;
-import java.util.function.LongSupplier;
-import java.util.function.Predicate;
+import java.util.TreeMap;
+import java.util.function.LongPredicate;
 
 /**
- * The stretches of authors' orders that were given up while no holder was within reach (H6). Once
- * one is, they come before any further message of their author.
+ * The stretches of authors' orders that were given up while no holder was within reach (H6). Every
+ * message that was overtaken and may still come lies in one of them.
  */
 final class Overtaken {
-  /** Overflow forgets the oldest, which further messages may then overtake too. */
+  /** For each author. Overflow joins the last ones, which the author's listing parts again. */
   private static final int MAX_STRETCHES = 256;
 
-  private record Stretch(String author, long afterUs, long upToUs) {}
-
   private final GroupStorage shelf;
-  private final List<Stretch> stretches = new ArrayList<>();
-  private final LongSupplier view;
 
-  /** The last view of this run in which each author's were found to be out of reach. */
-  private final Map<String, Long> givenUpIn = new HashMap<>();
+  /** For each author, the time after which a stretch begins, and the last time in it. */
+  private final Map<String, NavigableMap<Long, Long>> byAuthor = new TreeMap<>();
 
   private boolean changed;
 
-  Overtaken(GroupStorage shelf, LongSupplier view) {
-    this.view = view;
+  Overtaken(GroupStorage shelf) {
     this.shelf = shelf;
     if (shelf.note(NoteKinds.OVERTAKEN, 0) instanceof byte[] note) {
       for (Reader in = new Reader(note); in.remaining() > 0; ) {
-        stretches.add(new Stretch(in.text(), in.id(), in.id()));
+        add(in.text(), in.id(), in.id());
       }
+      changed = false;
     }
   }
 
+  /** It must lie beyond that author's other stretches. */
   void add(String author, long afterUs, long upToUs) {
     changed = true;
-    stretches.add(new Stretch(author, afterUs, upToUs));
-    if (stretches.size() > MAX_STRETCHES) {
-      stretches.removeFirst();
+    NavigableMap<Long, Long> stretches = byAuthor.computeIfAbsent(author, _ -> new TreeMap<>());
+    stretches.put(afterUs, upToUs);
+    keepToBound(stretches);
+  }
+
+  private static void keepToBound(NavigableMap<Long, Long> stretches) {
+    while (stretches.size() > MAX_STRETCHES) {
+      long upToUs = stretches.pollLastEntry().getValue();
+      stretches.put(stretches.lastKey(), upToUs);
     }
   }
 
-  /** None of that author's is awaited for the rest of this view. */
-  void onOutOfReach(String author) {
-    givenUpIn.put(author, view.getAsLong());
-  }
-
-  /** The time after which that author's first stretch begins, if it is awaited. */
+  /** The time after which that author's first stretch begins. */
   OptionalLong firstUs(String author) {
-    if (givenUpIn.get(author) instanceof Long last && last == view.getAsLong()) {
-      return OptionalLong.empty();
-    }
-    return stretches.stream()
-        .filter(each -> each.author.equals(author))
-        .mapToLong(Stretch::afterUs)
-        .min();
+    return byAuthor.get(author) instanceof NavigableMap<Long, Long> stretches
+        ? OptionalLong.of(stretches.firstKey())
+        : OptionalLong.empty();
   }
 
-  /** That message has come, and so has the one before it, which is of that time. */
-  void onFilled(String author, long previousUs, long timeUs) {
-    for (int i = 0; i < stretches.size(); i++) {
-      Stretch each = stretches.get(i);
-      if (each.author.equals(author)
-          && previousUs <= each.afterUs
-          && each.afterUs < timeUs
-          && timeUs <= each.upToUs) {
-        changed = true;
-        stretches.set(i, new Stretch(author, timeUs, each.upToUs));
+  /** Whether an earlier message than that one may still come. */
+  boolean hasAnyBefore(String author, Post post) {
+    if (!(byAuthor.get(author) instanceof NavigableMap<Long, Long> stretches)) {
+      return false;
+    }
+    Map.Entry<Long, Long> first = stretches.firstEntry();
+    return first.getValue() < post.timeUs()
+        || first.getKey() < Math.min(post.previousUs(), post.timeUs() - 1);
+  }
+
+  /** Nothing after the one time and up to the other is awaited. */
+  void remove(String author, long afterUs, long upToUs) {
+    if (afterUs >= upToUs
+        || !(byAuthor.get(author) instanceof NavigableMap<Long, Long> stretches)) {
+      return;
+    }
+    for (var last = stretches.lowerEntry(upToUs);
+        last != null && last.getValue() > afterUs;
+        last = stretches.lowerEntry(last.getKey())) {
+      changed = true;
+      stretches.remove(last.getKey());
+      if (last.getKey() < afterUs) {
+        stretches.put(last.getKey(), afterUs);
+      }
+      if (last.getValue() > upToUs) {
+        stretches.put(upToUs, last.getValue());
       }
     }
-    close(author, each -> each.afterUs == each.upToUs);
+    keepToBound(stretches);
+    if (stretches.isEmpty()) {
+      byAuthor.remove(author);
+    }
   }
 
-  /** Nothing more will come of those in which the author has nothing for this node. */
-  void onListing(String author, Listing listing) {
-    close(author, each -> listing.showsNoneBetween(each.afterUs, each.upToUs + 1));
+  /**
+   * Of the times that the author's listing covers, only those of its untold messages are awaited.
+   */
+  void narrow(String author, Listing listing, LongPredicate wasTold) {
+    long afterUs = listing.afterUs();
+    for (long timeUs : listing.times()) {
+      if (contains(author, timeUs) && !wasTold.test(timeUs)) {
+        remove(author, afterUs, timeUs - 1);
+        afterUs = timeUs;
+      }
+    }
+    remove(author, afterUs, listing.upToUs());
   }
 
-  /** This node has all that the author itself can give. */
-  void onAllGiven(String author) {
-    close(author, _ -> true);
-  }
-
-  private void close(String author, Predicate<Stretch> which) {
-    changed |= stretches.removeIf(each -> each.author.equals(author) && which.test(each));
+  boolean contains(String author, long timeUs) {
+    return byAuthor.get(author) instanceof NavigableMap<Long, Long> stretches
+        && stretches.lowerEntry(timeUs) instanceof Map.Entry<Long, Long> stretch
+        && timeUs <= stretch.getValue();
   }
 
   void save() {
     if (changed) {
       changed = false;
-      Writer out = new Writer(32 * stretches.size());
-      stretches.forEach(each -> out.text(each.author).id(each.afterUs).id(each.upToUs));
+      Writer out = new Writer(256);
+      byAuthor.forEach((author, stretches) ->
+          stretches.forEach((afterUs, upToUs) -> out.text(author).id(afterUs).id(upToUs)));
       shelf.putNote(NoteKinds.OVERTAKEN, 0, out.toBytes());
     }
   }
