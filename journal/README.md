@@ -30,6 +30,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [Silence needs proof](silence-needs-proof.md)
 - [A starved head, among crashes](starved-head.md)
 - [What an emptied disk sends alone](emptied-authors.md)
+- [An ending assumes nothing that nobody confirmed](endings.md)
 - [Keys on time](keys-on-time.md)
 - [Kept messages for devices that their author had not heard of](left-out-devices.md)
 - [Stores and new keys](stores-and-new-keys.md)

@@ -10,6 +10,6 @@
 
 **What failed.** A second tester broke the first version. Giving every line its turn starved a reader that polls. Acknowledging nothing unread at a signal repeated all that a slow reader then handled. Waiting only 1 s then lost the pipe of a worker that stopped politely. A fixed 10 s lost the pipe of a slow worker that was still reading (`PipesIT.andWhatASlowOneLeavesHoweverLongItWorked`).
 
-**Open.** A reader that outlasts the wait and then ends still loses the rest. Only a process that outlives `sub` could know, and one fell on paper: in `while :; do harrow sub --count 9; done | worker` each run would repeat, into the same pipe, all that the last had left there. Waiting without a bound hangs a parent that reads only after `sub` has ended, and taking the unread bytes back robs that parent. `PipesIT.orOnlyLongAfterItsEnd` is expected to fail.
+**Still lost then.** A reader that outlasted the wait was given the rest as it would be a file, and a polite stop during one job of 8 s lost 17 of 20 orders. A reader that buffers lost what it had read ahead. [Endings](../endings.md) has the design that replaced this.
 
-**Test.** `PipesIT.whatAReaderHasLeftInThePipeComesAgain`.
+**Test.** `PipesIT`.

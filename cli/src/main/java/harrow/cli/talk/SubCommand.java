@@ -16,7 +16,6 @@ import harrow.client.Repeats;
 import harrow.client.StoreEvent;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -45,16 +44,6 @@ import picocli.CommandLine.Parameters;
       "  harrow sub ops --json | jq -r 'select(.event == \"view\").members'"
     })
 public final class SubCommand implements Callable<Integer> {
-  /**
-   * How long the end waits to see whether the reader of a pipe goes away without the last lines.
-   */
-  private static final Duration READER_WAIT = Duration.ofSeconds(10);
-
-  private static final Duration READER_WAIT_AT_SIGNAL = Duration.ofSeconds(1);
-
-  /** One that has had the same signal may first finish the line that it has in hand. */
-  private static final Duration WORKER_WAIT_AT_SIGNAL = Duration.ofSeconds(5);
-
   @Parameters(arity = "1..*", paramLabel = "GROUP", description = "The groups to listen to.")
   private List<String> groups = List.of();
 
@@ -89,10 +78,10 @@ public final class SubCommand implements Callable<Integer> {
   @Mixin private final NodeOption node = new NodeOption();
 
   private final boolean terminal = Ink.writesToTerminal();
-  private final Printer printer = new Printer();
-  private final Uptake uptake = new Uptake(printer::writtenBytes);
-  private final Repeats repeats = new Repeats();
   private final CompletableFuture<Void> done = new CompletableFuture<>();
+  private final Handover handover = new Handover(() -> done.complete(null));
+  private final Printer printer = new Printer(handover::give);
+  private final Repeats repeats = new Repeats();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -112,20 +101,16 @@ public final class SubCommand implements Callable<Integer> {
         } else {
           follow(client, bookmark);
         }
-        ExitHook.install(
-            client,
-            groups,
-            () -> {
-              uptake.finish(uptake.hasReadAny() ? WORKER_WAIT_AT_SIGNAL : READER_WAIT_AT_SIGNAL);
-              printer.abort();
-            });
+        ExitHook.install(client, groups, handover::finishAtSignal);
         for (var joined : groups.stream().map(client::join).toList()) {
           Stay.begin(joined);
         }
         try {
           NodeOption.await(done);
         } finally {
-          uptake.finishAfterReader(READER_WAIT);
+          if (!handover.finish()) {
+            System.err.println("nothing has read the kept messages yet, so they will come again");
+          }
         }
       }
     }
@@ -181,9 +166,9 @@ public final class SubCommand implements Callable<Integer> {
     }
   }
 
-  /** Runs the task once the event is written out. */
+  /** Runs the task once the reader has taken the event. */
   private void showKept(KeptEvent event, Runnable shown) {
-    if (done.isDone() || uptake.isEnding()) {
+    if (done.isDone()) {
       return;
     }
     printer.flush();
@@ -192,16 +177,13 @@ public final class SubCommand implements Callable<Integer> {
       case KeptEvent.Live live -> print(live.message(), event);
       default -> {
         if (json) {
-          Json.print(KeptWords.json(event));
+          printer.line(KeptWords.json(event));
         } else {
           KeptWords.warning(event).map(Ink.WARN::on).ifPresent(System.err::println);
         }
       }
     }
-    printer.flush();
-    if (printer.isSound()) {
-      uptake.then(shown);
-    }
+    handover.give(printer.take(), shown);
     endIfDone();
   }
 
@@ -222,7 +204,7 @@ public final class SubCommand implements Callable<Integer> {
       return;
     }
     if (json) {
-      Json.print(Json.event(event));
+      printer.line(Json.event(event));
     } else {
       narrator
           .tell(event)

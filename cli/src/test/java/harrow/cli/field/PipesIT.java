@@ -3,7 +3,6 @@ package harrow.cli.field;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.cli.field.Field.Laptop;
-import harrow.testing.OpenBug;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -42,13 +41,16 @@ class PipesIT {
   }
 
   @Test
-  void whatIsReadOnlyAfterTheEndCountsAsHad() {
+  void whatIsReadOnlyAfterTheEndIsGivenAndComesAgain() {
     String sub = "harrow sub ops --consumer late";
-    ana.run(
-        "{ %s --count 2; touch end; } | { until [ -e end ]; do sleep 0.1; done; cat; }"
-            .formatted(sub));
+    Job late =
+        ana.run(
+            "{ %s --count 2; touch end; } | { until [ -e end ]; do sleep 0.1; done; cat; }"
+                .formatted(sub));
 
-    assertThat(firstOf(sub)).isEqualTo("3");
+    assertThat(late.out()).isEqualTo("1\n2\n");
+    assertThat(late.err()).contains("will come again");
+    assertThat(firstOf(sub)).isEqualTo("1");
   }
 
   @Test
@@ -77,12 +79,52 @@ class PipesIT {
   }
 
   @Test
-  @OpenBug(id = "B1112", failsWith = "what nobody has read")
   void orOnlyLongAfterItsEnd() {
     String sub = "harrow sub ops --consumer idle";
     ana.run("{ %s --count 2; touch over; } | until [ -e over ]; do sleep 0.1; done".formatted(sub));
 
     assertThat(firstOf(sub)).as("what nobody has read").isEqualTo("1");
+  }
+
+  @Test
+  void whatLiesInAReadersBufferComesAgain() {
+    String sub = "harrow sub ops --consumer buffering";
+    String read = "dd bs=64k count=1 status=none";
+    Job reader = ana.run("%s --count 9 | { %s; sleep 2; %<s; sleep 1; %<s; }".formatted(sub, read));
+
+    assertThat(reader.out()).startsWith("1\n2\n3\n4\n");
+    assertThat(firstOf(sub)).as("after the first line of its last read").isEqualTo("4");
+  }
+
+  @Test
+  void aReaderThatBuffersAndReadsToTheEndIsGivenNothingAgain() {
+    String sub = "harrow sub ops --consumer thorough";
+    ana.run(sub + " --count 8 | while dd bs=64k count=1 status=none | grep .; do sleep 1; done");
+
+    assertThat(firstOf(sub)).isEqualTo("9");
+  }
+
+  @Test
+  void aWorkerIsAwaitedHoweverLongOneLineTakes() {
+    String sub = "harrow sub ops --consumer patient";
+    ana.run(sub + " --count 3 | { read one; sleep 12; read two; read three; }");
+
+    assertThat(firstOf(sub)).isEqualTo("4");
+  }
+
+  @Test
+  void aSocketIsNoMoreAReadersWordThanAPipe() {
+    String sub = "harrow sub ops --consumer socket";
+    ana.run(
+        """
+        python3 -c 'import socket, subprocess, time
+        ours, its = socket.socketpair()
+        sub = subprocess.Popen("%s --count 9".split(), stdout=its)
+        ours.recv(2); time.sleep(2); ours.close(); sub.wait()'\
+        """
+            .formatted(sub));
+
+    assertThat(firstOf(sub)).isEqualTo("2");
   }
 
   @Test
