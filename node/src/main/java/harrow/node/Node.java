@@ -282,6 +282,7 @@ public final class Node {
                       switchboard.protocol().status(nowUs),
                       clients.clients(),
                       udp.unsent(),
+                      udp.unread(),
                       switchboard.stores())));
           return reading.join();
         });

@@ -42,9 +42,10 @@ import java.util.function.ToLongFunction;
 /** Serves {@code /metrics}. Each scrape takes one reading, so nothing is paid between scrapes. */
 public final class MetricsServer {
   /** A node's figures at one instant. */
-  public record Reading(Status status, int clients, long packetsUnsent, List<StoreUsage> stores) {
+  public record Reading(
+      Status status, int clients, long packetsUnsent, long packetsUnread, List<StoreUsage> stores) {
     public Reading(Status status, int clients, long packetsUnsent) {
-      this(status, clients, packetsUnsent, List.of());
+      this(status, clients, packetsUnsent, 0, List.of());
     }
   }
 
@@ -127,6 +128,9 @@ public final class MetricsServer {
     }
     all.add(
         counter("packets_unsent", "Datagrams that the kernel refused.", reading.packetsUnsent()));
+    all.add(
+        counter(
+            "packets_unread", "Datagrams that found the socket full.", reading.packetsUnread()));
     all.add(single("clients", "Clients connected.", reading.clients()));
     all.add(single("revoked", "Devices known to be revoked.", status.revoked().size()));
     all.add(peers(status));

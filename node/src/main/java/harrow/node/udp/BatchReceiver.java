@@ -35,6 +35,7 @@ final class BatchReceiver implements Receiver {
       ByteBuffer.allocateDirect(BATCH * (HEADER_BYTES + SLOT_BYTES)).order(ByteOrder.LITTLE_ENDIAN);
   private final long base = MemorySegment.ofBuffer(memory).address();
   private final byte[] datagram = new byte[Protocol.MAX_DATAGRAM_BYTES];
+  private final SocketOptions options = new SocketOptions();
   private final int socket;
   private @Nullable ReturnPaths paths;
 
@@ -65,10 +66,7 @@ final class BatchReceiver implements Receiver {
   }
 
   private void enable(int level, int option) {
-    int flag = slotOf(0) + DATA;
-    memory.putInt(flag, 1);
-    Downcall.invoke(
-        Linux.function("setsockopt"), socket, level, option, base + flag, Integer.BYTES);
+    options.set(socket, level, option, 1);
   }
 
   @Override

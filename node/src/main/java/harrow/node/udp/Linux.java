@@ -13,13 +13,24 @@ public final class Linux {
   static final char AF_INET = 2;
   static final char AF_INET6 = 10;
   static final int MSG_DONTWAIT = 0x40;
+  static final int MSG_ERRQUEUE = 0x2000;
   static final int SOL_SOCKET = 1;
+  static final int SO_ATTACH_FILTER = 26;
   static final int SO_TIMESTAMP = 29;
+  static final int SO_ATTACH_REUSEPORT_CBPF = 51;
+  static final int SO_MEMINFO = 55;
+  static final int MEMINFO_RCVBUF = 1;
+  static final int MEMINFO_DROPS = 8;
   static final int SOL_UDP = 17;
   static final int UDP_SEGMENT = 103;
   static final int IPPROTO_IP = 0;
   static final int IP_PKTINFO = 8;
+  static final int IP_MTU_DISCOVER = 10;
+  static final int IP_RECVERR = 11;
+  static final int PMTUDISC_DO = 2;
   static final int IPPROTO_IPV6 = 41;
+  static final int IPV6_MTU_DISCOVER = 23;
+  static final int IPV6_RECVERR = 25;
   static final int IPV6_RECVPKTINFO = 49;
   static final int IPV6_PKTINFO = 50;
 

@@ -28,7 +28,8 @@ final class NativeSender {
       ByteBuffer.allocateDirect(DATA + MAX_SEGMENTS * Protocol.MAX_DATAGRAM_BYTES)
           .order(ByteOrder.LITTLE_ENDIAN);
   private final long base = MemorySegment.ofBuffer(memory).address();
-  private final int socket;
+  private final SocketOptions options = new SocketOptions();
+  private int socket;
 
   /** A kernel before 4.18 would ignore the request, and send all the segments as one datagram. */
   private final boolean knowsSegments;
@@ -39,10 +40,11 @@ final class NativeSender {
     memory.putLong(Linux.VECTOR, base + IOVEC).putLong(Linux.VECTOR_LENGTH, 1);
     memory.putLong(Linux.CONTROL, base + CMSGHDR).putLong(IOVEC, base + DATA);
     // A size of zero, which is the default, changes nothing.
-    MemorySegment set = Linux.function("setsockopt");
-    knowsSegments =
-        Downcall.invoke(set, socket, Linux.SOL_UDP, Linux.UDP_SEGMENT, base + DATA, Integer.BYTES)
-            == 0;
+    knowsSegments = options.set(socket, Linux.SOL_UDP, Linux.UDP_SEGMENT, 0);
+  }
+
+  void moveTo(int otherSocket) {
+    socket = otherSocket;
   }
 
   /** Returns whether the kernel took it. */

@@ -2,6 +2,7 @@ package harrow.node.udp;
 
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Protocol;
+import harrow.protocol.station.Promised;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Carries all of a node's traffic. It never blocks: what cannot be sent is lost, as on a wire. */
 public final class UdpPort implements Closeable {
   /** Holds a merge storm through a pause of ours. The kernel grants at most net.core.rmem_max. */
-  private static final int BUFFER_BYTES = 4 << 20;
+  static final int BUFFER_BYTES = 4 << 20;
 
   /** So that timers and clients get their turn under a flood. */
   private static final int MAX_DATAGRAMS_A_CYCLE = 1024;
@@ -45,11 +46,17 @@ public final class UdpPort implements Closeable {
   private final Function<Address, List<Integer>> zonesOf;
   private final SendFailures failures;
   private final boolean everywhere;
+  private final @Nullable Overflows overflows;
+
+  /** Without one, the listening channel sends too. */
+  private @Nullable SendingSocket outlet;
+
   private int drained;
   private long emptiedUs;
 
   private UdpPort(
       DatagramChannel channel,
+      SendingSocket.Opener opener,
       SelectionKey key,
       boolean everywhere,
       Function<Address, List<Integer>> zonesOf,
@@ -61,7 +68,21 @@ public final class UdpPort implements Closeable {
     failures = new SendFailures(warn, UdpPort::nowUs);
     Optional<Integer> socket = Linux.descriptorOf(channel);
     receiver = socket.isPresent() ? new BatchReceiver(socket.get()) : new ChannelReceiver(channel);
-    sender = socket.map(NativeSender::new).orElse(null);
+    if (socket.isPresent()) {
+      SocketOptions options = new SocketOptions();
+      overflows = new Overflows(options, socket.get(), warn);
+      try {
+        outlet = SendingSocket.beside(channel, opener, options);
+      } catch (IOException e) {
+        warn.accept(
+            "one stuck interface can hold up the others, and packets may be fragmented: "
+                + e.getMessage());
+      }
+      sender = new NativeSender(outlet == null ? socket.get() : outlet.descriptor);
+    } else {
+      overflows = null;
+      sender = null;
+    }
     if (everywhere && receiver instanceof BatchReceiver batches) {
       batches.report(paths);
     }
@@ -70,13 +91,9 @@ public final class UdpPort implements Closeable {
   public static UdpPort bind(
       Address listen, Zones zones, Interfaces interfaces, Selector selector, Consumer<String> warn)
       throws IOException {
-    DatagramChannel channel =
-        listen.isV4() ? DatagramChannel.open(StandardProtocolFamily.INET) : DatagramChannel.open();
+    DatagramChannel channel = open(listen);
     try {
-      channel.setOption(StandardSocketOptions.SO_RCVBUF, BUFFER_BYTES);
-      channel.setOption(StandardSocketOptions.SO_SNDBUF, BUFFER_BYTES);
-      channel.setOption(StandardSocketOptions.SO_BROADCAST, true);
-      channel.bind(local(listen, zones)).configureBlocking(false);
+      channel.bind(local(listen, zones));
     } catch (IOException | UnsupportedAddressTypeException e) {
       channel.close();
       String why = e instanceof IOException ? e.getMessage() : "IPv6 is not available";
@@ -84,10 +101,20 @@ public final class UdpPort implements Closeable {
     }
     return new UdpPort(
         channel,
+        () -> open(listen),
         channel.register(selector, SelectionKey.OP_READ),
         listen.isWildcard(),
         peer -> zones.indexesFor(peer, interfaces.links()),
         warn);
+  }
+
+  private static DatagramChannel open(Address listen) throws IOException {
+    DatagramChannel channel =
+        listen.isV4() ? DatagramChannel.open(StandardProtocolFamily.INET) : DatagramChannel.open();
+    channel.setOption(StandardSocketOptions.SO_RCVBUF, BUFFER_BYTES);
+    channel.setOption(StandardSocketOptions.SO_SNDBUF, BUFFER_BYTES);
+    channel.setOption(StandardSocketOptions.SO_BROADCAST, true).configureBlocking(false);
+    return channel;
   }
 
   public SelectionKey key() {
@@ -103,6 +130,9 @@ public final class UdpPort implements Closeable {
     Intake intake = new Intake(protocol, clock, rest, emptiedUs, nowUs);
     drained = receiver.receive(MAX_DATAGRAMS_A_CYCLE, intake);
     emptiedUs = drained < MAX_DATAGRAMS_A_CYCLE ? nowUs : emptiedUs;
+    if (overflows != null) {
+      overflows.look(nowUs);
+    }
     return intake.latestUs();
   }
 
@@ -166,7 +196,7 @@ public final class UdpPort implements Closeable {
   private void transmit(Address to, int zone) {
     try {
       var target = zone == 0 ? Addresses.toSocket(to) : Addresses.toSocket(to, zone);
-      if (channel.send(out.rewind(), target) == 0) {
+      if (!offer(target) && !(replaceOutlet() && offer(target))) {
         failures.note(to, "the socket's buffer is full");
       }
     } catch (IOException e) {
@@ -174,6 +204,38 @@ public final class UdpPort implements Closeable {
     } catch (UnsupportedAddressTypeException _) {
       failures.note(to, "listen on [::] for IPv6 too");
     }
+  }
+
+  /** Returns false if the socket is full. */
+  private boolean offer(InetSocketAddress target) throws IOException {
+    if (!(outlet instanceof SendingSocket socket) || !channel.isOpen()) {
+      return channel.send(out.rewind(), target) > 0;
+    }
+    try {
+      return socket.channel.send(out.rewind(), target) > 0;
+    } catch (IOException refused) {
+      if (!socket.wasTooLong()) {
+        throw refused;
+      }
+      // Its loss makes the link use a smaller size (L13). If there is none, it must be fragmented.
+      return out.limit() > Promised.LEAST_DATAGRAM_BYTES || channel.send(out.rewind(), target) > 0;
+    }
+  }
+
+  private boolean replaceOutlet() {
+    if (outlet == null
+        || sender == null
+        || !(outlet.replace().orElse(null) instanceof SendingSocket next)) {
+      return false;
+    }
+    outlet = next;
+    sender.moveTo(next.descriptor);
+    return true;
+  }
+
+  /** How many datagrams came while the socket was full. */
+  public long unread() {
+    return overflows == null || !channel.isOpen() ? 0 : overflows.count();
   }
 
   /** How many datagrams this machine's own kernel would not take. */
@@ -184,6 +246,9 @@ public final class UdpPort implements Closeable {
   @Override
   public void close() throws IOException {
     channel.close();
+    if (outlet != null) {
+      outlet.close();
+    }
   }
 
   private static InetSocketAddress local(Address listen, Zones zones) throws IOException {

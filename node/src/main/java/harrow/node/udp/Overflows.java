@@ -1,0 +1,45 @@
+package harrow.node.udp;
+
+import java.util.function.Consumer;
+
+/** Counts the datagrams that came while the listening socket was full, and logs the remedy. */
+final class Overflows {
+  private static final long LOOK_US = 1_000_000;
+
+  private final SocketOptions options;
+  private final int socket;
+  private final Consumer<String> warn;
+  private long told;
+  private long nextLookUs = Long.MIN_VALUE;
+
+  Overflows(SocketOptions options, int socket, Consumer<String> warn) {
+    this.options = options;
+    this.socket = socket;
+    this.warn = warn;
+  }
+
+  long count() {
+    return options.memoryFigure(socket, Linux.MEMINFO_DROPS);
+  }
+
+  void look(long nowUs) {
+    if (nowUs < nextLookUs) {
+      return;
+    }
+    long count = count();
+    nextLookUs = nowUs + (count == told ? LOOK_US : SendFailures.REPEAT_US);
+    if (count != told) {
+      // The kernel reports twice what it has granted.
+      long granted = options.memoryFigure(socket, Linux.MEMINFO_RCVBUF) / 2;
+      warn.accept(
+          "this machine dropped %d datagrams that came faster than the node read them%s"
+              .formatted(count - told, granted < UdpPort.BUFFER_BYTES ? advice(granted) : ""));
+      told = count;
+    }
+  }
+
+  private static String advice(long grantedBytes) {
+    return "; its buffer is capped at %d bytes, so set net.core.rmem_max to %d"
+        .formatted(grantedBytes, UdpPort.BUFFER_BYTES);
+  }
+}
