@@ -31,6 +31,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [A starved head, among crashes](starved-head.md)
 - [What an emptied disk sends alone](emptied-authors.md)
 - [An ending assumes nothing that nobody confirmed](endings.md)
+- [Kept messages say what is known](kept-messages-say-what-is-known.md)
 - [Keys on time](keys-on-time.md)
 - [Kept messages for devices that their author had not heard of](left-out-devices.md)
 - [Stores and new keys](stores-and-new-keys.md)
@@ -232,7 +233,6 @@ The reports of the large runs are in [results/](results).
 - [B962](bugs/B962-damaged-log.md): a damaged log undid saves without a word
 - [B967](bugs/B967-damaged-signature-of-a-run.md): a damaged message keeps those before it from being passed on
 - [B994](bugs/B994-newcomer-gets-a-needless-gap.md): after a reboot, a newcomer gets a gap for older messages (open if no member knows better)
-- [B995](bugs/B995-gap-comes-early.md): a gap comes before the lacking message has expired
 - [B998](bugs/B998-commands-wait-for-a-frozen-node.md): commands wait for ever at a frozen node
 - [B1021](bugs/B1021-next-deputy-spares-a-lost-device.md): appointing the next deputy first kept a lost device owed
 - [B1023](bugs/B1023-stamp-freezes-a-key.md): a stamp far ahead freezes a key
@@ -246,7 +246,6 @@ The reports of the large runs are in [results/](results).
 - [B1261](bugs/B1261-lower-generation-is-deaf.md): a device under a lower generation gets no kept messages
 - [B1262](bugs/B1262-relay-revoked-with-a-device.md): a revocation did not cross a relay that was revoked with it
 - [B1290](bugs/B1290-a-guest-holds-a-roll-call.md): a guest holds roll calls up for eight seconds
-- [B1320](bugs/B1320-order-after-two-freezes.md): an author's order breaks in a merge after two freezes
 
 ### Ended by receipts, the register or the store
 
@@ -265,6 +264,8 @@ Their pages were written while they were open.
 
 ### Fixed
 
+- [B995](bugs/B995-gap-comes-early.md): a gap said "expired" of messages that had not
+- [B1320](bugs/B1320-order-after-two-freezes.md): an author's order breaks in a merge after a freeze
 - [B1](bugs/B1-false-leave.md): a leave was confirmed, and a member then sealed under the leaver's key
 - [B2](bugs/B2-forgotten-leave.md): a member forgot a leave, and sealed in a view that listed the leaver
 - [B4](bugs/B4-revocation-after-full-disk.md): a revocation that met a full disk was never saved

@@ -1,11 +1,11 @@
-# B995: a gap comes before the lacking message has expired (open)
+# B995: a gap said "expired" of messages that had not
 
 **Found by** the store's hunt, in seed 2913.
 
-**How it showed.** A device had an author's third message, and lacked the second, whose holders were out of reach. The third had the shorter life. When it expired, the device got an `expired` gap.
+**How it showed.** A device had an author's third message, and lacked the second, whose holders were out of reach. The third had the shorter life. When it expired, the device got an `expired` gap. A revoked author's messages were said to have expired too. A message that was skipped raised no gap at all, and `log` showed none.
 
-**Cause.** A message does not say how long those before it last, so a node takes all up to the last that expired for gone.
+**Cause.** There was one kind of gap, and it took all up to the last that had expired for gone.
 
-**Why it is open.** The gap could wait for a holder's word. But if the holders are lost, a follower would then never hear of a message that its node knows it lacks. The message still comes if a holder is back in time.
+**Fix.** `KeptGaps` gives each gap [a reason that is known](../kept-messages-say-what-is-known.md) (H12).
 
-**Test.** `ExpiryTest.aLackingMessageIsNoGapWhenALaterOneWithAShorterLifeExpires`, which is expected to fail.
+**Test.** `KeptGapsTest`, and `ExpiryTest.aLackingMessageHasNotExpiredJustBecauseALaterOneHas`.

@@ -209,7 +209,8 @@ final class Broker {
         var _ = lanes.of(delivery.group()).onMessage(delivery);
       }
       case KeptEvent.Arrived late -> cursors.onUnacknowledged(late.message());
-      case KeptEvent.Expired gap -> onGap(new Event.Gap(gap.group(), "", "expired", gap.authors()));
+      case KeptEvent.Expired gap ->
+          onGap(new Event.Gap(gap.group(), "", gap.reason(), gap.authors()));
       case KeptEvent.Failed failed ->
           log("kept messages of " + failed.group() + " may be late: " + failed.reason());
       case KeptEvent.UpToDate _ -> {}

@@ -144,9 +144,9 @@ final class Follower {
     switch (event) {
       case KeptEvent.Arrived(KeptMessage message, String cursor) ->
           onStored(message, order, cursor);
-      case KeptEvent.Expired(String _, List<String> authors, String cursor) -> {
+      case KeptEvent.Expired(String _, List<String> authors, String cursor, String reason) -> {
         doubt(copy -> authors.contains(copy.message.from()) && copy.left().toSeconds() == 0);
-        listener.accept(new KeptEvent.Expired(group, authors, moveTo(cursor)));
+        listener.accept(new KeptEvent.Expired(group, authors, moveTo(cursor), reason));
       }
       case KeptEvent.UpToDate(String _, String cursor) -> {
         upToDate = true;

@@ -184,6 +184,12 @@ public final class Keeping {
 
   /** Gives every kept message that the node holds, by the time of sending. */
   public CompletableFuture<Void> log(String group, Consumer<KeptMessage> each) {
+    return log(group, each, _ -> {});
+  }
+
+  /** The same, and then a gap for each reason for which the node lacks messages that it is owed. */
+  public CompletableFuture<Void> log(
+      String group, Consumer<KeptMessage> each, Consumer<KeptEvent.Expired> gaps) {
     CompletableFuture<Boolean> done = new CompletableFuture<>();
     session
         .get()
@@ -195,6 +201,11 @@ public final class Keeping {
               if (answer != null && answer.has("id")) {
                 callbacks.accept(() -> each.accept(KeptWire.message(answer)));
                 return true;
+              }
+              if (answer != null) {
+                answer
+                    .path("gaps")
+                    .forEach(gap -> callbacks.accept(() -> gaps.accept(KeptWire.gap(group, gap))));
               }
               done.complete(true);
               return false;

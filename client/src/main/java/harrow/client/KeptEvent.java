@@ -10,8 +10,19 @@ public sealed interface KeptEvent {
   /** A message in its view, for {@link Keeping#listen} alone. */
   record Live(Event.Message delivery, KeptMessage message) implements KeptEvent {}
 
-  /** Messages of those authors have expired before this client could have them. */
-  record Expired(String group, List<String> authors, String cursor) implements KeptEvent {}
+  /**
+   * A gap: this client goes without some messages of those authors. Expiry is only one reason.
+   *
+   * @param cursor empty in a {@link Keeping#log}
+   * @param reason {@code expired}, {@code revoked}, {@code may_have_belonged}, or one after which
+   *     they may still come: {@code out_of_reach}, {@code damaged} or, in a log, {@code pending}
+   */
+  record Expired(String group, List<String> authors, String cursor, String reason)
+      implements KeptEvent {
+    public Expired(String group, List<String> authors, String cursor) {
+      this(group, authors, cursor, "expired");
+    }
+  }
 
   /** A follower has been told all that the node holds. It comes again after a failure is over. */
   record UpToDate(String group, String cursor) implements KeptEvent {}

@@ -62,11 +62,16 @@ final class KeptWire {
     return Optional.ofNullable(
         switch (Wire.text(json, "event")) {
           case "kept", "logged" -> new KeptEvent.Arrived(message(json), cursor);
-          case "gap" -> new KeptEvent.Expired(group, Wire.texts(json, "devices"), cursor);
+          case "gap" -> gap(group, json);
           case "log_end" -> new KeptEvent.UpToDate(group, cursor);
           case "keeping_failed", "error" -> new KeptEvent.Failed(group, Wire.text(json, "reason"));
           default -> null;
         });
+  }
+
+  static KeptEvent.Expired gap(String group, JsonNode json) {
+    return new KeptEvent.Expired(
+        group, Wire.texts(json, "devices"), Wire.text(json, "cursor"), Wire.text(json, "reason"));
   }
 
   static Status.Disk disk(JsonNode json) {

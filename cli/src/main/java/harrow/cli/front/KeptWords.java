@@ -79,13 +79,26 @@ public final class KeptWords {
     return switch (event) {
       case KeptEvent.Expired gap ->
           Optional.of(
-              "Kept messages from %s in %s expired before you got them."
-                  .formatted(Words.list(gap.authors()), gap.group()));
+              "Kept messages from %s in %s %s."
+                  .formatted(Words.list(gap.authors()), gap.group(), fate(gap.reason())));
       case KeptEvent.Failed failed ->
           Optional.of(
               "You may be missing kept messages in %s: %s."
                   .formatted(failed.group(), failed.reason()));
       case KeptEvent.Arrived _, KeptEvent.Live _, KeptEvent.UpToDate _ -> Optional.empty();
+    };
+  }
+
+  private static String fate(String reason) {
+    return switch (reason) {
+      case "expired" -> "expired before you got them";
+      case "revoked" -> "are withheld, since their author has been revoked";
+      case "out_of_reach" -> "were skipped, since no holder was within reach. They may still come";
+      case "may_have_belonged" ->
+          "left this device out, and may have been sent after it had joined";
+      case "damaged" -> "were damaged on this node's disk. They may be fetched again";
+      case "pending" -> "have yet to reach this node";
+      default -> "are missing (" + Words.plain(reason) + ")";
     };
   }
 
@@ -162,7 +175,7 @@ public final class KeptWords {
       case KeptEvent.Expired gap ->
           json.put("event", "gap")
               .put("group", gap.group())
-              .put("reason", "expired")
+              .put("reason", gap.reason())
               .putPOJO("devices", gap.authors());
       case KeptEvent.UpToDate end -> json.put("event", "log_end").setAll(Json.of(end));
       case KeptEvent.Failed failed -> json.put("event", "keeping_failed").setAll(Json.of(failed));

@@ -5,6 +5,7 @@ import harrow.cli.front.Json;
 import harrow.cli.front.KeptWords;
 import harrow.cli.front.NodeOption;
 import harrow.client.Client;
+import harrow.client.KeptEvent;
 import harrow.client.KeptMessage;
 import java.io.IOException;
 import java.util.concurrent.Callable;
@@ -18,7 +19,7 @@ import picocli.CommandLine.Parameters;
     name = "log",
     header = "Print the kept messages that this node holds.",
     description =
-        "They are in the order of their authors' clocks, whichever side of a split they were sent on.",
+        "They are in the order of their authors' clocks, whichever side of a split they were sent on. A warning on standard error names the authors of any that it lacks.",
     footerHeading = "%nExamples:%n",
     footer = {"  harrow log ops", "  harrow log ops --json | jq -r 'select(.late).id'"})
 public final class LogCommand implements Callable<Integer> {
@@ -35,12 +36,16 @@ public final class LogCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (Client client = node.connect(_ -> {})) {
-      NodeOption.await(client.keeping().log(group, this::print));
+      NodeOption.await(client.keeping().log(group, this::print, LogCommand::warn));
     }
     if (!any && !json) {
       System.err.println("harrow log: this node holds no kept messages of " + group);
     }
     return 0;
+  }
+
+  private static void warn(KeptEvent.Expired gap) {
+    KeptWords.warning(gap).ifPresent(words -> System.err.println("harrow log: " + words));
   }
 
   private void print(KeptMessage message) {

@@ -2,6 +2,7 @@ package harrow.hunt;
 
 import harrow.protocol.api.Priority;
 import harrow.protocol.api.Result;
+import harrow.protocol.store.GapReason;
 import java.util.List;
 import java.util.Set;
 
@@ -70,7 +71,7 @@ sealed interface Fact {
 
   record Told(Reader reader, String label, String id, boolean live) implements Fact {}
 
-  record Gap(Reader reader, List<String> authors) implements Fact {}
+  record Gap(Reader reader, List<String> authors, GapReason reason) implements Fact {}
 
   /** A follower has been told all that its node held, and now hears of each new message. */
   record Following() implements Fact {}

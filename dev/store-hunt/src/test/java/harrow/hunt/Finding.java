@@ -11,6 +11,7 @@ record Finding(Rule rule, String detail) {
     LEAKED,
     TOLD_TWICE,
     OUT_OF_ORDER,
+    SILENT_SKIP,
     FALSE_GAP,
     /** A false gap of the kind that B994 causes. */
     UNDATED_GAP,

@@ -10,10 +10,13 @@ import harrow.hunt.Fact.Change;
 import harrow.hunt.Finding.Rule;
 import harrow.protocol.api.Priority;
 import harrow.protocol.api.Result;
+import harrow.protocol.store.GapReason;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Each rule finds a history that breaks it, and passes the nearest that does not. */
 class JudgeTest {
@@ -150,6 +153,7 @@ class JudgeTest {
     at("bo", new Fact.View("alone", Set.of("bo"), false));
     keep("m1", LONG_S, "");
     keep("m2", LONG_S, "");
+    at("bo", new Fact.Gap(FOLLOWER, List.of("ana"), GapReason.OUT_OF_REACH));
     deliver("m3");
     at("bo", new Fact.View("healed", Set.of("ana", "bo"), false));
     at("bo", told(CONSUMER, "m2"), told(FOLLOWER, "m2"), told(CONSUMER, "m1"));
@@ -161,8 +165,28 @@ class JudgeTest {
   @Test
   void andOnlyThen() {
     at("bo", new Fact.View("alone", Set.of("bo"), false));
-    overtake();
+    keep("m1", LONG_S, "");
+    at("bo", new Fact.Gap(FOLLOWER, List.of("ana"), GapReason.OUT_OF_REACH));
+    deliver("m2");
+    at("bo", told(CONSUMER, "m1"), told(FOLLOWER, "m1"), listed("m1", "m2"));
+    at("ana", listed("m1", "m2"));
     expect();
+  }
+
+  @Test
+  void butNeverWithoutAGap() {
+    at("bo", new Fact.View("alone", Set.of("bo"), false));
+    overtake();
+    expect(Rule.SILENT_SKIP);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void noReasonHoldsOfAFreshMessageWhoseAuthorIsAtHand(GapReason reason) {
+    keep("m1", LONG_S, "");
+    at("bo", new Fact.Gap(FOLLOWER, List.of("ana"), reason));
+    at("bo", told(CONSUMER, "m1"), told(FOLLOWER, "m1"), listed("m1"));
+    expect(Rule.FALSE_GAP);
   }
 
   @Test
@@ -171,9 +195,12 @@ class JudgeTest {
     pass(6);
     at("bo", listed());
     expect(Rule.NO_GAP);
-    at("bo", new Fact.Gap(CONSUMER, List.of("ana")), new Fact.Gap(FOLLOWER, List.of("ana")));
+    at(
+        "bo",
+        new Fact.Gap(CONSUMER, List.of("ana"), GapReason.EXPIRED),
+        new Fact.Gap(FOLLOWER, List.of("ana"), GapReason.EXPIRED));
     expect();
-    at("ana", new Fact.Gap(FOLLOWER, List.of("ana")));
+    at("ana", new Fact.Gap(FOLLOWER, List.of("ana"), GapReason.EXPIRED));
     expect(Rule.FALSE_GAP);
   }
 
@@ -181,9 +208,9 @@ class JudgeTest {
   void aMessageThatLeavesADeviceOutExplainsOneGap() {
     start("cy", "cy");
     deliver("m1");
-    at("cy", new Fact.Gap(FOLLOWER, List.of("ana")));
+    at("cy", new Fact.Gap(FOLLOWER, List.of("ana"), GapReason.MAY_HAVE_BELONGED));
     expect();
-    at("cy", new Fact.Gap(FOLLOWER, List.of("ana")));
+    at("cy", new Fact.Gap(FOLLOWER, List.of("ana"), GapReason.MAY_HAVE_BELONGED));
     expect(Rule.FALSE_GAP);
   }
 
@@ -222,7 +249,7 @@ class JudgeTest {
     machine("cy", Change.VISITS);
     start("cy", "cy");
     deliver("m1");
-    at("cy", new Fact.Gap(FOLLOWER, List.of("ana")));
+    at("cy", new Fact.Gap(FOLLOWER, List.of("ana"), GapReason.MAY_HAVE_BELONGED));
     expect(Rule.FALSE_GAP);
   }
 
@@ -231,7 +258,7 @@ class JudgeTest {
     deliver("m1");
     machine("bo", Change.REBOOTED, Change.STARTED);
     start("cy", "cy");
-    at("cy", new Fact.Gap(FOLLOWER, List.of("ana")));
+    at("cy", new Fact.Gap(FOLLOWER, List.of("ana"), GapReason.MAY_HAVE_BELONGED));
     expect(Rule.FALSE_GAP);
   }
 
@@ -243,7 +270,7 @@ class JudgeTest {
     start("cy", "ana", "bo", "cy");
     machine("bo", Change.STARTED);
     machine("ana", Change.STARTED);
-    at("cy", new Fact.Gap(FOLLOWER, List.of("ana")));
+    at("cy", new Fact.Gap(FOLLOWER, List.of("ana"), GapReason.MAY_HAVE_BELONGED));
     expect(Rule.UNDATED_GAP);
   }
 
@@ -253,7 +280,7 @@ class JudgeTest {
     machine("bo", Change.REBOOTED);
     start("cy", "ana", "bo", "cy");
     machine("bo", Change.STARTED);
-    at("cy", new Fact.Gap(FOLLOWER, List.of("ana")));
+    at("cy", new Fact.Gap(FOLLOWER, List.of("ana"), GapReason.MAY_HAVE_BELONGED));
     expect(Rule.FALSE_GAP);
   }
 
@@ -439,7 +466,10 @@ class JudgeTest {
   }
 
   private void gapAtCyAmong(String... view) {
-    at("cy", new Fact.View("healed", Set.of(view), false), new Fact.Gap(FOLLOWER, List.of("ana")));
+    at(
+        "cy",
+        new Fact.View("healed", Set.of(view), false),
+        new Fact.Gap(FOLLOWER, List.of("ana"), GapReason.MAY_HAVE_BELONGED));
   }
 
   private void watchLateAtCy(int client) {

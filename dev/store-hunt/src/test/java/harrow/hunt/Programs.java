@@ -87,7 +87,7 @@ final class Programs {
       if (news instanceof KeptNotice.Told(PostReader.Message message)) {
         take(message.id(), message.post(), false);
       } else if (news instanceof KeptNotice.Told(PostReader.Gap gap)) {
-        note(new Fact.Gap(CONSUMER, gap.authors()));
+        note(new Fact.Gap(CONSUMER, gap.authors(), gap.reason()));
         askSoon(new KeptRequest.Ack(GROUP, "", null, null, gap.cursor()));
       }
     }
@@ -118,10 +118,10 @@ final class Programs {
           followed = it.cursor();
         }
         case KeptNotice.Told(PostReader.Gap gap) -> {
-          note(new Fact.Gap(FOLLOWER, gap.authors()));
+          note(new Fact.Gap(FOLLOWER, gap.authors(), gap.reason()));
           followed = gap.cursor();
         }
-        case KeptNotice.End(Cursor cursor) -> {
+        case KeptNotice.End(Cursor cursor, var _) -> {
           note(new Fact.Following());
           followed = cursor;
         }

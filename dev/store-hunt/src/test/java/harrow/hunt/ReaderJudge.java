@@ -5,6 +5,7 @@ import static harrow.hunt.Finding.Rule.LEAKED;
 import static harrow.hunt.Finding.Rule.NO_GAP;
 import static harrow.hunt.Finding.Rule.NO_MESSAGE;
 import static harrow.hunt.Finding.Rule.OUT_OF_ORDER;
+import static harrow.hunt.Finding.Rule.SILENT_SKIP;
 import static harrow.hunt.Finding.Rule.TOLD_TWICE;
 import static harrow.hunt.Finding.Rule.UNDATED_GAP;
 import static harrow.hunt.Finding.Rule.WRONG_ANSWER;
@@ -14,6 +15,7 @@ import harrow.hunt.Fact.Reader;
 import harrow.hunt.History.Entry;
 import harrow.hunt.Messages.Message;
 import harrow.protocol.api.Result;
+import harrow.protocol.store.GapReason;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -89,8 +91,10 @@ record ReaderJudge(History history, Messages messages, List<Finding> findings) {
         case Fact.View _, Fact.Following _ -> overtakers.onChange();
         case Fact.Gap it when it.reader() == reader -> {
           for (String author : it.authors()) {
-            gaps.put(author, entry);
-            judgeGap(entry, author, had, omissions);
+            if (isFinal(it.reason())) {
+              gaps.put(author, entry);
+            }
+            judgeGap(entry, it.reason(), author, had, omissions);
           }
         }
         default -> {}
@@ -163,6 +167,7 @@ record ReaderJudge(History history, Messages messages, List<Finding> findings) {
             it -> it.device().equals(overtaker.device()) && it.fact().reader() == Reader.FOLLOWER)
         .anyMatch(it ->
             it.isBefore(overtaker)
+                && isFinal(it.fact().reason())
                 && message.mayHaveExpired(it)
                 && it.fact().authors().contains(message.author()));
   }
@@ -182,7 +187,34 @@ record ReaderJudge(History history, Messages messages, List<Finding> findings) {
                 history.isUnharmed(it, overtaker)
                     && heldThroughout(it, message, view, overtaker))) {
       findings.add(OUT_OF_ORDER.of("%s, after %s", told, overtaker));
+    } else if (history.lasts(message.asked, overtaker)
+        && !history.happened(Change.DATA_LOST, told.device(), message.asked, told)
+        && history.all(Fact.Gap.class).stream()
+            .filter(it -> it.device().equals(told.device()) && it.isBefore(overtaker))
+            .noneMatch(it ->
+                it.fact().reader() == Reader.FOLLOWER
+                    && it.fact().authors().contains(message.author()))) {
+      findings.add(SILENT_SKIP.of("%s, after %s", told, overtaker));
     }
+  }
+
+  /** After the other gaps a reader is still owed the message, or word of its end. */
+  private static boolean isFinal(GapReason reason) {
+    return reason != GapReason.OUT_OF_REACH && reason != GapReason.DAMAGED;
+  }
+
+  /** Whether the reader's node may have been unable to get it from its author at some time. */
+  private boolean mayHaveBeenOutOfReach(Message message, Entry<?> gap) {
+    return !history.isUnharmed(message.author(), gap)
+        || history.happened(Change.DETACHED, gap.device(), gap)
+        || !history.isSameRun(message.asked, gap)
+        || history.happened(Change.STARTED, gap.device(), message.asked, gap)
+        || history.all(Fact.View.class).stream()
+            .filter(it -> it.device().equals(gap.device()) && it.isBefore(gap))
+            .filter(it ->
+                message.asked.isBefore(it)
+                    || it.equals(history.viewAt(gap.device(), message.asked)))
+            .anyMatch(it -> !it.fact().devices().contains(message.author()));
   }
 
   private static boolean heldThroughout(
@@ -191,14 +223,29 @@ record ReaderJudge(History history, Messages messages, List<Finding> findings) {
   }
 
   private void judgeGap(
-      Entry<?> gap, String author, Map<String, Entry<?>> had, Omissions omissions) {
+      Entry<?> gap,
+      GapReason reason,
+      String author,
+      Map<String, Entry<?>> had,
+      Omissions omissions) {
     List<Message> lacking =
         messages.all().stream()
             .filter(it -> it.author().equals(author) && it.asked.isBefore(gap))
             .filter(it -> !isRemembered(had.get(it.label()), gap))
             .toList();
-    if (lacking.stream().noneMatch(it -> it.mayHaveExpired(gap) || it.mayBeLost())
-        && lacking.stream().noneMatch(it -> omissions.explains(it, gap))) {
+    boolean isTrue =
+        switch (reason) {
+          case EXPIRED -> lacking.stream().anyMatch(it -> it.mayHaveExpired(gap));
+          case REVOKED -> lacking.stream().anyMatch(it -> history.isVoid(it.asked));
+          case OUT_OF_REACH -> lacking.stream().anyMatch(it -> mayHaveBeenOutOfReach(it, gap));
+          case DAMAGED ->
+              !lacking.isEmpty() && history.happened(Change.DATA_LOST, gap.device(), gap);
+          case MAY_HAVE_BELONGED ->
+              lacking.stream().anyMatch(it -> it.mayHaveExpired(gap) || it.mayBeLost())
+                  || lacking.stream().anyMatch(it -> omissions.explains(it, gap));
+          case PENDING -> false;
+        };
+    if (!isTrue) {
       var rule =
           lacking.stream().anyMatch(it -> omissions.isUndated(it, gap)) ? UNDATED_GAP : FALSE_GAP;
       findings.add(rule.of("%s, which has missed nothing of %s", gap, author));

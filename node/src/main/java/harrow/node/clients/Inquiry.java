@@ -7,6 +7,7 @@ import harrow.protocol.kept.Cursor;
 import harrow.protocol.store.PostReader;
 import harrow.protocol.store.Receipts;
 import harrow.protocol.store.Replica;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -70,7 +71,7 @@ abstract class Inquiry<T> extends PageFeed<T> {
     @Override
     Function<Replica, PostReader.Page<PostReader.Moment>> nextPage(long maxBytes) {
       PostReader.Moment after = next;
-      return replica -> replica.kept().reader().byTime(after, maxBytes);
+      return replica -> replica.kept().reader().log(after, maxBytes);
     }
 
     @Override
@@ -80,10 +81,16 @@ abstract class Inquiry<T> extends PageFeed<T> {
 
     @Override
     boolean onPage(PostReader.Page<PostReader.Moment> page) {
-      page.entries().forEach(entry -> tell(new KeptNotice.Told(entry)));
+      List<PostReader.Gap> gaps = new ArrayList<>();
+      for (PostReader.Entry entry : page.entries()) {
+        switch (entry) {
+          case PostReader.Message _ -> tell(new KeptNotice.Told(entry));
+          case PostReader.Gap gap -> gaps.add(gap);
+        }
+      }
       next = page.next();
       if (page.last()) {
-        tell(new KeptNotice.End(null));
+        tell(new KeptNotice.End(null, gaps));
         end();
       }
       return !page.last();

@@ -4,6 +4,7 @@ import harrow.protocol.kept.Cursor;
 import harrow.protocol.kept.MessageId;
 import harrow.protocol.store.PostReader;
 import harrow.protocol.store.Receipts;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,8 +20,12 @@ public record KeptNotice(@Nullable String ref, News news) implements StoreNotice
 
   public record Told(PostReader.Entry entry) implements News {}
 
-  /** All up to the cursor has been told. A listing has none, and is complete. */
-  public record End(@Nullable Cursor cursor) implements News {}
+  /** All up to the cursor has been told. A listing has no cursor, and says what it lacks. */
+  public record End(@Nullable Cursor cursor, List<PostReader.Gap> gaps) implements News {
+    public End(Cursor cursor) {
+      this(cursor, List.of());
+    }
+  }
 
   /** A follower will not be told of this live message, nor of others in its feed. */
   public record LiveOnly(MessageId id) implements News {}

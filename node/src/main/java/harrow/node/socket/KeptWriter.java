@@ -49,17 +49,32 @@ final class KeptWriter {
         json.writeNumberField("sent_ms", sentUs / MS);
       }
       case KeptNotice.Told(PostReader.Message message) -> message(json, message, clockMs);
-      case KeptNotice.Told(PostReader.Gap gap) -> {
-        json.writeStringField("reason", "expired");
-        strings(json, "devices", gap.authors());
-        cursor(json, gap.cursor());
-      }
-      case KeptNotice.End end -> cursor(json, end.cursor());
+      case KeptNotice.Told(PostReader.Gap gap) -> gap(json, gap);
+      case KeptNotice.End end -> end(json, end);
       case KeptNotice.LiveOnly(MessageId id) -> json.writeStringField("id", id.text());
       case KeptNotice.Tallied(MessageId id, Receipts.Tally tally) -> tally(json, id, tally);
       case KeptNotice.Uploaded(long bytes) -> json.writeNumberField("bytes", bytes);
       case KeptNotice.Downloaded(PostReader.Slice slice) -> slice(json, slice);
       case KeptNotice.Failed(String reason) -> json.writeStringField("reason", reason);
+    }
+  }
+
+  private static void gap(JsonGenerator json, PostReader.Gap gap) throws IOException {
+    json.writeStringField("reason", gap.reason().text());
+    strings(json, "devices", gap.authors());
+    cursor(json, gap.cursor());
+  }
+
+  private static void end(JsonGenerator json, KeptNotice.End end) throws IOException {
+    cursor(json, end.cursor());
+    if (end.cursor() == null) {
+      json.writeArrayFieldStart("gaps");
+      for (PostReader.Gap gap : end.gaps()) {
+        json.writeStartObject();
+        gap(json, gap);
+        json.writeEndObject();
+      }
+      json.writeEndArray();
     }
   }
 

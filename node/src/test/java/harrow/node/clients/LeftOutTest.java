@@ -34,7 +34,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** H11: cy keeps messages while it is cut off, and dan first joins on the other side. */
 class LeftOutTest {
   private static final long HOUR_US = 3600 * SECOND;
-  private static final String GAP = "gap [cy]";
+  private static final String GAP = "may_have_belonged [cy]";
 
   private final Pair net = new Pair();
   private final Map<String, InlineStore> disks = new HashMap<>();
@@ -209,7 +209,7 @@ class LeftOutTest {
   }
 
   @Test
-  @OpenBug(id = "B520", failsWith = "gap .cy.")
+  @OpenBug(id = "B520", failsWith = "may_have_belonged .cy.")
   void norDoesANewKey() {
     Client reader = arrive();
     keep("order");
@@ -439,7 +439,7 @@ class LeftOutTest {
         .map(each ->
             switch (((KeptNotice.Told) each.news()).entry()) {
               case PostReader.Message it -> new String(it.post().body().payload().bytes(), UTF_8);
-              case PostReader.Gap gap -> "gap " + gap.authors();
+              case PostReader.Gap gap -> gap.reason().text() + " " + gap.authors();
             })
         .toList();
   }

@@ -442,9 +442,10 @@ class StoreFleetTest {
     keep(author, "last", DAY_S);
     disk(rank).hangs = true;
     pass(60);
-    assertThat(followed(1 - rank)).containsExactly("first", "last");
+    assertThat(followed(1 - rank)).containsExactly("first", "gap", "last");
     disk(rank).hangs = false;
     pass(60);
-    assertThat(followed(1 - rank)).containsExactlyInAnyOrder("first", "last", "gap", "missed");
+    assertThat(followed(1 - rank))
+        .containsExactlyInAnyOrder("first", "gap", "last", "gap", "missed");
   }
 }

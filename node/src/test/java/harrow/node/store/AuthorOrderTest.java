@@ -121,7 +121,7 @@ class AuthorOrderTest extends KeptCamp {
     meet(List.of(ana, bo, cy), List.of());
     camp.link(ana, bo, cy);
     camp.runFor(30 * SECOND);
-    assertThat(told(cy)).containsExactly("there");
+    assertThat(told(cy)).containsExactly("out_of_reach [ana]", "there");
   }
 
   @Test
@@ -143,7 +143,7 @@ class AuthorOrderTest extends KeptCamp {
     camp.runFor(20 * SECOND);
     assertThat(told(bo)).isEmpty();
     skip(300);
-    assertThat(told(bo)).containsExactly("cancel");
+    assertThat(told(bo)).containsExactly("out_of_reach [ana]", "cancel");
   }
 
   @Test
@@ -216,9 +216,9 @@ class AuthorOrderTest extends KeptCamp {
     List<String> orders = sendMany(ana, "go", 300);
     giveUpAllBefore("news");
     deliver(ana, send(ana, "cancel"), bo);
-    assertThat(told(bo)).containsExactly("news");
+    assertThat(told(bo)).containsExactly("out_of_reach [ana]", "news");
     camp.settle();
-    assertThat(told(bo)).hasSize(302).containsSequence(orders).endsWith("cancel");
+    assertThat(told(bo)).hasSize(303).containsSequence(orders).endsWith("cancel");
 
     deliver(ana, send(ana, "next"), bo);
     assertThat(told(bo)).endsWith("next");
@@ -267,7 +267,7 @@ class AuthorOrderTest extends KeptCamp {
     meet(List.of(bo, cy), List.of());
     camp.link(bo, cy);
     camp.settle();
-    assertThat(told(bo)).containsExactly(text);
+    assertThat(told(bo)).containsExactly("out_of_reach [ana]", text);
     bo.kill();
     List.of(ana, bo).forEach(Camp.Node::start);
     meet(List.of(ana, bo, cy), List.of());

@@ -9,7 +9,6 @@ import harrow.protocol.api.Priority;
 import harrow.protocol.kept.Body;
 import harrow.protocol.store.PostReader;
 import harrow.protocol.store.PostWriter;
-import harrow.testing.OpenBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -173,8 +172,7 @@ class ExpiryTest extends KeptCamp {
   }
 
   @Test
-  @OpenBug(id = "B995", failsWith = "before it has expired")
-  void aLackingMessageIsNoGapWhenALaterOneWithAShorterLifeExpires() {
+  void aLackingMessageHasNotExpiredJustBecauseALaterOneHas() {
     deliver(ana, send(ana, "first"), bo);
     send(ana, "lasting");
     deliver(ana, send(ana, "brief", 60, ""), bo);
@@ -183,6 +181,12 @@ class ExpiryTest extends KeptCamp {
     skip(100);
 
     assertThat(words(after(bo, followed))).as("before it has expired").isEmpty();
+    assertThat(unread(bo)).containsExactly("out_of_reach [ana]");
+
+    skip(HOUR_S);
+    camp.link(ana, bo, cy);
+    camp.settle();
+    assertThat(unread(bo)).as("once its author has seen it expire").containsExactly("gap [ana]");
   }
 
   @Test

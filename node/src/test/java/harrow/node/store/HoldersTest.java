@@ -76,7 +76,7 @@ class HoldersTest extends KeptCamp {
     camp.link(ana, cy);
     camp.settle();
 
-    assertThat(told(cy)).containsExactly("gap [bo]");
+    assertThat(told(cy)).containsExactly("revoked [bo]");
     assertThat(told(ana)).containsExactly("order");
   }
 

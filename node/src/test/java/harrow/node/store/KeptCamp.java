@@ -12,6 +12,7 @@ import harrow.protocol.kept.Body;
 import harrow.protocol.kept.Cursor;
 import harrow.protocol.kept.LivePost;
 import harrow.protocol.kept.MessageId;
+import harrow.protocol.store.GapReason;
 import harrow.protocol.store.Had;
 import harrow.protocol.store.PostReader;
 import harrow.protocol.store.Receipts;
@@ -162,8 +163,20 @@ abstract class KeptCamp {
             switch (entry) {
               case PostReader.Message message ->
                   new String(message.post().body().payload().bytes(), UTF_8);
-              case PostReader.Gap gap -> "gap " + gap.authors();
+              case PostReader.Gap gap -> gapWords(gap);
             })
+        .toList();
+  }
+
+  /** A plain "gap" is one for messages that have expired. */
+  static String gapWords(PostReader.Gap gap) {
+    return (gap.reason() == GapReason.EXPIRED ? "gap" : gap.reason().text()) + " " + gap.authors();
+  }
+
+  /** What a listing says that it lacks. */
+  static List<String> lacking(Node node) {
+    return node.with(replica -> replica.kept().reader().lacking()).stream()
+        .map(KeptCamp::gapWords)
         .toList();
   }
 

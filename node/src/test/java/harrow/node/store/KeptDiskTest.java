@@ -147,7 +147,7 @@ class KeptDiskTest extends KeptCamp {
     }
     deliver(ana, send(ana, "last"), cy);
     skip(61);
-    assertThat(told(cy)).containsExactly("last");
+    assertThat(told(cy)).containsExactly("out_of_reach [ana]", "last");
     camp.link(ana, bo, cy);
     camp.settle();
 

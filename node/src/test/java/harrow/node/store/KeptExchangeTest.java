@@ -138,7 +138,7 @@ class KeptExchangeTest extends KeptCamp {
     camp.link(bo, cy);
     camp.settle();
 
-    assertThat(told(cy)).containsExactly("halt");
+    assertThat(told(cy)).containsExactly("out_of_reach [ana]", "halt");
   }
 
   @Test
@@ -183,7 +183,11 @@ class KeptExchangeTest extends KeptCamp {
     camp.settle();
 
     assertThat(seen).isNotEmpty().doesNotContain("secret");
-    assertThat(told(bo)).containsExactlyInAnyOrder("secret", "gap [cy]");
+    assertThat(told(bo)).containsExactlyInAnyOrder("secret", "out_of_reach [cy]");
+    bo.replicas.transact(
+        () -> bo.replicas.revoke(Map.of("cy", cy.identity.credential().generation())));
+    camp.settle();
+    assertThat(unread(bo)).containsExactlyInAnyOrder("secret", "revoked [cy]");
     assertThat(after(ana, null).entries())
         .map(entry -> ((PostReader.Message) entry).proved())
         .containsExactly(false, true);
@@ -219,11 +223,11 @@ class KeptExchangeTest extends KeptCamp {
     camp.cut(bo, cy);
     ana.start();
     meet(List.of(ana, bo, cy), List.of());
-    assertThat(told(cy)).containsExactly("one", "three");
+    assertThat(told(cy)).containsExactly("one", "out_of_reach [ana]", "three");
     camp.link(ana, cy);
     camp.settle();
 
-    assertThat(told(cy)).containsExactly("one", "three", "two");
+    assertThat(told(cy)).containsExactly("one", "out_of_reach [ana]", "three", "two");
     assertThat(held(cy)).containsExactly("one", "two", "three");
   }
 
@@ -256,7 +260,7 @@ class KeptExchangeTest extends KeptCamp {
     meet(List.of(bo, cy), List.of());
     camp.settle();
 
-    assertThat(told(cy)).containsExactly("one", "three");
+    assertThat(told(cy)).containsExactly("one", "out_of_reach [ana]", "three");
   }
 
   @Test

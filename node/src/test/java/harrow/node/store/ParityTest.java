@@ -39,7 +39,7 @@ class ParityTest extends KeptCamp {
   @Test
   void soIsOneThatAReaderHasFoundFirst() throws Exception {
     damage("30");
-    assertThat(told(bo)).hasSize(199);
+    assertThat(told(bo)).hasSize(200).contains("damaged [ana]");
     passOn();
     assertThat(told(cy)).isEqualTo(orders);
   }

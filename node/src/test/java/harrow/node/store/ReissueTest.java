@@ -58,7 +58,7 @@ class ReissueTest extends KeptCamp {
       camp.link(again, cy);
       camp.settle();
     }
-    assertThat(told(again)).containsExactly("gap [ana]");
+    assertThat(told(again)).containsExactly("may_have_belonged [ana]");
   }
 
   @Test
@@ -74,7 +74,7 @@ class ReissueTest extends KeptCamp {
     meet(List.of(ana, again), List.of());
     camp.link(again, ana);
     camp.settle();
-    assertThat(told(again)).containsExactly("gap [ana]");
+    assertThat(told(again)).containsExactly("may_have_belonged [ana]");
   }
 
   @Test

@@ -8,6 +8,7 @@ import harrow.crypto.Identity;
 import harrow.protocol.api.Payload;
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One message of a feed (H1). It holds the hash of the one before, so a signature proves all that
@@ -17,13 +18,22 @@ import harrow.protocol.wire.Writer;
  * @param previousUs that of the author's last message in any feed, or 0. It equals the time if the
  *     author had yet to learn whether its disk lacked a later one.
  * @param sentUs the author's wall clock
+ * @param lineage null if it names no other message, or is older than the store's format 4
  * @param signature empty if this copy was proved by a later message of the feed
  */
 public record Post(
-    long seq, long timeUs, long previousUs, long sentUs, Body body, Digest link, byte[] signature) {
+    long seq,
+    long timeUs,
+    long previousUs,
+    long sentUs,
+    Body body,
+    @Nullable Lineage lineage,
+    Digest link,
+    byte[] signature) {
   private static final String LABEL = "harrow kept message";
   private static final int LINKED = 1;
   private static final int SIGNED = 2;
+  private static final int LINEAGE = 4;
 
   /** A message that continues another has no link, and uses that bit for this. */
   private static final int TEXT = 1;
@@ -33,8 +43,15 @@ public record Post(
     Writer out = new Writer(96 + body.payload().bytes().length);
     feed.write(out);
     link.write(out.id(seq).id(timeUs).id(previousUs).id(sentUs));
-    body.write(out);
+    writeContent(out);
     return Hash.of(LABEL, out.toBytes());
+  }
+
+  private void writeContent(Writer out) {
+    body.write(out);
+    if (lineage != null) {
+      lineage.write(out);
+    }
   }
 
   public Digest linkForNext(Digest feed) {
@@ -42,12 +59,13 @@ public record Post(
   }
 
   public Post signedBy(Identity author, Digest feed) {
-    return new Post(seq, timeUs, previousUs, sentUs, body, link, author.sign(LABEL, hash(feed)));
+    return new Post(
+        seq, timeUs, previousUs, sentUs, body, lineage, link, author.sign(LABEL, hash(feed)));
   }
 
   /** An unsigned copy with another place in its author's order. */
   public Post at(long itsTimeUs, long itsPreviousUs, Digest itsLink) {
-    return new Post(seq, itsTimeUs, itsPreviousUs, sentUs, body, itsLink, new byte[0]);
+    return new Post(seq, itsTimeUs, itsPreviousUs, sentUs, body, lineage, itsLink, new byte[0]);
   }
 
   public boolean isSigned() {
@@ -64,9 +82,10 @@ public record Post(
 
   /** In a run of messages only the first needs its link, and only the last its signature. */
   public void write(Writer out, FeedHeader header, boolean withLink, boolean withSignature) {
-    out.number((withLink ? LINKED : 0) | (withSignature ? SIGNED : 0)).number(seq);
+    int form = (withLink ? LINKED : 0) | (withSignature ? SIGNED : 0);
+    out.number(form | (lineage == null ? 0 : LINEAGE)).number(seq);
     out.number(timeUs - header.baseUs()).number(timeUs - previousUs).number(timeUs - sentUs);
-    body.write(out);
+    writeContent(out);
     if (withLink) {
       link.write(out);
     }
@@ -82,7 +101,8 @@ public record Post(
         && timeUs >= last.timeUs
         && body.keepS() == last.body.keepS()
         && body.key().isEmpty()
-        && body.file() == null;
+        && body.file() == null
+        && lineage == null;
   }
 
   /**
@@ -109,12 +129,12 @@ public record Post(
         "not a kept message");
     Payload payload = new Payload(in.raw(in.remaining()), (form & TEXT) != 0);
     Body nextBody = new Body(payload, body.keepS(), "", null);
-    return new Post(seq + 1, nextUs, timeUs, nextSentUs, nextBody, itsLink, nextSignature);
+    return new Post(seq + 1, nextUs, timeUs, nextSentUs, nextBody, null, itsLink, nextSignature);
   }
 
   /** It checks no signature. A message that was written without its link is given that one. */
   public static Post read(Reader in, FeedHeader header, Digest impliedLink) {
-    int form = in.upTo(LINKED | SIGNED);
+    int form = in.upTo(LINKED | SIGNED | LINEAGE);
     long seq = in.upTo(Spans.MAX_SEQ);
     long timeUs = header.baseUs() + in.number();
     long previousUs = timeUs - in.number();
@@ -132,6 +152,7 @@ public record Post(
         previousUs,
         sentUs,
         Body.read(in),
+        (form & LINEAGE) != 0 ? Lineage.read(in) : null,
         (form & LINKED) != 0 ? Digest.read(in) : impliedLink,
         in.raw((form & SIGNED) != 0 ? FeedHeader.SIGNATURE_BYTES : 0));
   }

@@ -83,7 +83,7 @@ final class Amendments {
       return false;
     }
     feed.extent.addendum = offered;
-    if (posts.mayHold(feed) && feed.extent.ownFromSeq > 0) {
+    if (posts.mayHold(feed)) {
       feed.extent.ownFromSeq = posts.firstToHold(feed);
     }
     posts.feeds.onAmended(feed);

@@ -12,7 +12,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,11 +64,7 @@ final class AuthorOrder {
   private final String self;
   private final Reach reach;
 
-  /**
-   * Is given the author before a message goes without its predecessor, so that a gap comes first.
-   */
-  private final Consumer<String> beforeHole;
-
+  private final KeptGaps gaps;
   private final Records records;
   private final PostStorage rows;
   private final Feeds feeds;
@@ -100,8 +95,8 @@ final class AuthorOrder {
       Arrivals arrivals,
       Omissions omissions,
       FarHolders farHolders,
-      Consumer<String> beforeHole) {
-    this.beforeHole = beforeHole;
+      KeptGaps gaps) {
+    this.gaps = gaps;
     this.self = self;
     this.reach = reach;
     this.records = records;
@@ -422,8 +417,9 @@ final class AuthorOrder {
   private void skipTo(HeldPost held, Wait wait) {
     String author = held.feed().author.name();
     Post post = held.post();
-    beforeHole.accept(author);
-    if (!hasAuthorsWord(wait, post.timeUs()) && !author.equals(self)) {
+    boolean isOutOfReach = !hasAuthorsWord(wait, post.timeUs()) && !author.equals(self);
+    gaps.beforeSkip(held.feed(), post, isOutOfReach);
+    if (isOutOfReach) {
       givenUpIn.put(author, reach.view());
       if (post.previousUs() > releasedUs(author) && post.previousUs() < post.timeUs()) {
         overtaken.add(author, releasedUs(author), post.previousUs());

@@ -83,6 +83,15 @@ record ConsumerNotes(Posts posts) {
     return numbers;
   }
 
+  /** The consumers that have yet to acknowledge a gap for that feed's expiries. */
+  List<Long> thatMissed(Feed feed) {
+    Map<Long, Spans> numbers = byConsumer(Had.FeedName.of(feed));
+    return shelf().notes(NoteKinds.CONSUMER).stream()
+        .filter(id -> posts.arrivals.resolve(place(id).gap) < feed.lostUnreadArrival)
+        .filter(id -> !Unread.coversExpired(posts, numbers.getOrDefault(id, new Spans()), feed))
+        .toList();
+  }
+
   SequencedMap<Long, Spans> byConsumer(Had.FeedName feed) {
     return byConsumer(idOf(feed));
   }

@@ -18,7 +18,7 @@ final class Extent {
   /** Up to this number it is settled whether this device gets a gap for having been left out. */
   long judgedSeq;
 
-  /** The first that is for this device, or 0 once it has had a gap for some that are not. */
+  /** The first that is for this device, if any is. */
   long ownFromSeq = 1;
 
   /** If this node is its author, the {@link GroupStorage#boot} in which it was written. */

@@ -34,6 +34,7 @@ final class Feed {
   final Digest id;
   final Extent extent = new Extent();
   final Replaced replaced = new Replaced(this);
+  final FeedGaps gaps = new FeedGaps();
 
   /** The messages that are on this disk, or came and have expired or been replaced since. */
   final Spans had = new Spans();
@@ -72,7 +73,7 @@ final class Feed {
   /** Whether the wall clock takes its messages for older than this node has counted. */
   boolean mayBeStale;
 
-  /** Gaps have been raised for what was lacking up to this number. */
+  /** The last {@link #expiredSeq} that {@link KeptGaps} has looked at. */
   long mournedSeq;
 
   /** The last arrival that has expired, and the last that did so before any client had it. */
@@ -196,6 +197,43 @@ final class Feed {
     return !news.isEmpty();
   }
 
+  /**
+   * Whether some number up to {@link #expiredSeq} may be gone for good, and not in {@link #gone}.
+   */
+  boolean mayHideExpiries() {
+    return gone.ranges() >= MAX_GONE_RANGES || gone.last() < expiredSeq;
+  }
+
+  /** Whether it lacks a message whose expiry {@link #expiredSeq} would not show. */
+  boolean awaitsWord() {
+    long firstSeq = replaced.firstLacking(extent.ownFromSeq);
+    if (firstSeq > expiredSeq) {
+      return false;
+    }
+    Spans numbers = lacking(firstSeq, expiredSeq);
+    numbers.removeAll(gone);
+    return !numbers.isEmpty();
+  }
+
+  /** Those in that range that this node has not had, and has no word of the end of. */
+  Spans lacking(long fromSeq, long toSeq) {
+    Spans numbers = new Spans();
+    long firstSeq = had.firstAbsent(Math.max(fromSeq, extent.ownFromSeq));
+    if (firstSeq <= toSeq) {
+      numbers.add(firstSeq, toSeq);
+      numbers.removeAll(had);
+      numbers.removeAll(gaps.expired);
+      replaced.removeFrom(numbers);
+    }
+    return numbers;
+  }
+
+  long lastGapArrival() {
+    return gaps.raised.values().stream()
+        .mapToLong(FeedGaps.Raised::last)
+        .reduce(lostArrival, Math::max);
+  }
+
   void onLost(long arrival, boolean unread) {
     lostArrival = Math.max(lostArrival, arrival);
     lostUnreadArrival = unread ? Math.max(lostUnreadArrival, arrival) : lostUnreadArrival;
@@ -211,7 +249,9 @@ final class Feed {
   /** A neighbour that may not have its messages compares only how far it knows the feed to go. */
   long fingerprint(boolean withMessages) {
     return withMessages
-        ? fingerprintOfNone(expiredSeq) ^ sum ^ (replaced.areInDoubt() ? id.low() : 0)
+        ? fingerprintOfNone(expiredSeq)
+            ^ sum
+            ^ (replaced.areInDoubt() || awaitsWord() ? id.low() : 0)
         : id.high() ^ extent.addendum.fingerprint() ^ mix(id.low() * extent.lastSeq);
   }
 
@@ -248,6 +288,7 @@ final class Feed {
     out.flag(isProvisional).id(0).flag(mayFollowLost).number(lostFileArrival);
     replaced.write(out);
     gone.write(out);
+    gaps.write(out, epochUs);
     return out.toBytes();
   }
 
@@ -305,6 +346,11 @@ final class Feed {
     }
     feed.replaced.read(in);
     feed.gone = in.remaining() > 0 ? Spans.readAll(in) : feed.gone;
+    if (in.remaining() > 0) {
+      feed.gaps.read(in, epochUs);
+    } else {
+      feed.gaps.readFormat3(feed);
+    }
     return feed;
   }
 }

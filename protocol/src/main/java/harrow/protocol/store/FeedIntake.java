@@ -99,14 +99,10 @@ final class FeedIntake {
       feed.activeUs = Math.max(feed.activeUs, activeUs);
       posts.feeds.touch(feed);
     }
-    if (in.remaining() == 0 && wasDormant) {
-      posts.omissions.onBareHeader(feed);
-    }
-    boolean goesFurther = in.remaining() > 0 && onExtent(feed, in);
+    boolean goesFurther = onExtent(feed, in);
     if (posts.mayHold(feed)) {
       posts.onExpired(feed, expiredSeq);
-      if (feed.replaced.canBeAny()
-          && feed.replaced.add(in.remaining() > 0 ? Spans.read(in) : feed.replaced.presumed())) {
+      if (feed.replaced.canBeAny() && feed.replaced.add(Spans.read(in))) {
         posts.feeds.touch(feed);
       }
     }

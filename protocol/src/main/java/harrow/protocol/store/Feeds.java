@@ -7,7 +7,6 @@ import harrow.protocol.kept.Spans;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -289,36 +288,6 @@ final class Feeds {
   /** A void feed is offered without its messages, so that those who lack them get a gap. */
   boolean isOffered(Feed feed, long nowUs) {
     return !feed.draft && !feed.isDormant(nowUs) && !(feed.isFile() && isVoid(feed));
-  }
-
-  /**
-   * Each author's last empty feed for a device that is away stays on offer, for that one's gap
-   * (H9).
-   */
-  void prolongFor(Predicate<String> isAway) {
-    Map<List<Object>, Set<String>> covered = new HashMap<>();
-    Set<List<Object>> seen = new HashSet<>();
-    List<Feed> empty =
-        ofMessages().stream()
-            .filter(feed -> feed.count == 0 && lastGone(feed) > 0)
-            .sorted(Comparator.comparingLong(feed -> -feed.header.baseUs()))
-            .toList();
-    for (Feed feed : empty) {
-      List<Object> line = List.of(feed.author.name(), feed.header.kind());
-      if (seen.add(List.of(line, feed.header.recipients()))
-          && entitlement.find(feed.header.recipients()) instanceof Recipients list
-          && covered
-              .computeIfAbsent(line, _ -> new HashSet<>())
-              .addAll(
-                  list.names().stream()
-                      .filter(isAway)
-                      .filter(name -> entitlement.isOwed(list, name))
-                      .toList())
-          && feed.idleUs(records.nowUs()) > Feed.OFFERED_US / 2) {
-        feed.activeUs = records.nowUs();
-        touch(feed);
-      }
-    }
   }
 
   /** The highest number that no recipient can be given any more. */

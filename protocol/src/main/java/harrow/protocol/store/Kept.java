@@ -237,6 +237,7 @@ public final class Kept {
     if (owesReview) {
       owesReview = false;
       receipts().reviewHolders();
+      posts.gaps.onRevocation();
       changed |= !posts.feeds.isEmpty();
     }
     if (posts.takeDamage()) {

@@ -21,6 +21,7 @@ public final class NoteKinds {
   static final int LOSS = 19;
   static final int PARITY = 20;
   static final int OVERTAKEN = 21;
+  static final int LAST_SEEN = 40;
 
   // What readers have had.
   static final int CONSUMER = 10;

@@ -49,15 +49,6 @@ final class Omissions {
     }
   }
 
-  /** An earlier build has passed the feed on, so all that dates it is its author's wall clock. */
-  void onBareHeader(Feed feed) {
-    if (feed.extent.lastSeq == 0 && !feed.isFile() && !posts.isListed(feed)) {
-      feed.extent.lastSentUs =
-          posts.records.nowUs() - Math.max(0, posts.records.wallUs() - feed.header.baseUs());
-      open.putIfAbsent(feed, new Wait());
-    }
-  }
-
   /** A member knows that message to be so old. One that was switched off may have said less. */
   void onAge(Feed feed, long seq, long ageMs) {
     if (seq == feed.extent.lastSeq) {
@@ -143,8 +134,7 @@ final class Omissions {
       // A holder that has yet to hear of a revocation gives the lost device's to its replacement.
       boolean lacksSome = feed.had.firstAbsent(1) <= Math.max(1, feed.extent.lastSeq);
       if (lacksSome && (wasOwed || isMissed(feed))) {
-        feed.onLost(posts.arrivals.next(true), true);
-        feed.extent.ownFromSeq = 0;
+        posts.gaps.raise(feed, GapReason.MAY_HAVE_BELONGED);
       }
       feed.extent.judgedSeq = feed.extent.lastSeq;
       posts.feeds.touch(feed);

@@ -5,16 +5,23 @@ import harrow.protocol.kept.Attachment;
 import harrow.protocol.kept.Cursor;
 import harrow.protocol.kept.MessageId;
 import harrow.protocol.kept.Post;
+import harrow.protocol.kept.Spans;
 import harrow.protocol.wire.Writer;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
-import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads kept messages for clients, a page at a time (H6). */
@@ -23,13 +30,15 @@ public final class PostReader {
   public sealed interface Entry {
     /** About how many bytes of memory it keeps in use. */
     long weight();
+
+    /** It is null in a listing by time. */
+    @Nullable Cursor cursor();
   }
 
   /**
    * A kept message.
    *
    * @param proved false if its author has been revoked, since a thief may have signed it
-   * @param cursor null in a listing by time
    */
   public record Message(
       MessageId id,
@@ -46,8 +55,9 @@ public final class PostReader {
     }
   }
 
-  /** Messages of those authors have expired, and the reader will never have them. */
-  public record Gap(List<String> authors, Cursor cursor) implements Entry {
+  /** The reader goes without some messages of those authors. */
+  public record Gap(GapReason reason, List<String> authors, @Nullable Cursor cursor)
+      implements Entry {
     @Override
     public long weight() {
       return 80L * authors.size();
@@ -78,12 +88,34 @@ public final class PostReader {
     this.posts = posts;
   }
 
-  /** Every message after the cursor. Without one, only what no consumer had is a gap. */
+  /** The arrivals of the gaps that one kind of reader is owed for a feed. */
+  private interface Owed {
+    LongStream of(Feed feed, GapReason reason, LongPredicate isInPage);
+  }
+
+  /** Every message after the cursor. Without one, an expiry is a gap only if no consumer had it. */
   public Page<Cursor> after(@Nullable Cursor cursor, long maxBytes) {
-    return cursor == null
-        ? byArrival(
-            Cursor.START, false, feed -> feed.lostUnreadArrival, this::isLostToAll, maxBytes)
-        : byArrival(cursor, false, feed -> feed.lostArrival, _ -> true, maxBytes);
+    Owed owed =
+        (feed, reason, isInPage) -> {
+          if (reason == GapReason.EXPIRED) {
+            return LongStream.of(cursor == null ? feed.lostUnreadArrival : feed.lostArrival)
+                .filter(isInPage)
+                .filter(_ -> cursor != null || isLostToAll(feed));
+          }
+          // A follower's order stays broken although what was out of reach has come since.
+          return raised(feed, reason)
+              .filter(isInPage)
+              .filter(_ ->
+                  reason == GapReason.OUT_OF_REACH
+                      || posts.gaps.stillHolds(feed, reason, new Spans()));
+        };
+    return byArrival(cursor == null ? Cursor.START : cursor, false, owed, maxBytes);
+  }
+
+  private static LongStream raised(Feed feed, GapReason reason) {
+    return feed.gaps.raised.get(reason) instanceof FeedGaps.Raised(long first, long last)
+        ? LongStream.of(first, last)
+        : LongStream.empty();
   }
 
   private boolean isLostToAll(Feed feed) {
@@ -93,9 +125,24 @@ public final class PostReader {
                 .noneMatch(numbers -> Unread.coversExpired(posts, numbers, feed));
   }
 
-  /** The same for {@link Unread}, with gaps only for the feeds of which it has missed some. */
-  Page<Cursor> unread(Cursor cursor, Predicate<Feed> missed, long maxBytes) {
-    return byArrival(cursor, true, feed -> feed.lostUnreadArrival, missed, maxBytes);
+  /**
+   * The same for {@link Unread}, with gaps only for what its consumer has not had.
+   *
+   * @param toldOf the arrival of the last gap that it has acknowledged
+   */
+  Page<Cursor> unread(Cursor cursor, long toldOf, Function<Feed, Spans> had, long maxBytes) {
+    Owed owed =
+        (feed, reason, isInPage) ->
+            (reason == GapReason.EXPIRED
+                    ? LongStream.of(feed.lostUnreadArrival)
+                    : raised(feed, reason))
+                .filter(arrival -> arrival > toldOf && isInPage.test(arrival))
+                .filter(_ ->
+                    reason == GapReason.EXPIRED
+                        ? feed.lostFileArrival > toldOf
+                            || !Unread.coversExpired(posts, had.apply(feed), feed)
+                        : posts.gaps.stillHolds(feed, reason, had.apply(feed)));
+    return byArrival(cursor, true, owed, maxBytes);
   }
 
   /** Whether a live message will be on this disk. It is empty while its feed is unknown here. */
@@ -108,12 +155,7 @@ public final class PostReader {
                         == null));
   }
 
-  private Page<Cursor> byArrival(
-      Cursor from,
-      boolean unreadOnly,
-      ToLongFunction<Feed> lastLost,
-      Predicate<Feed> missed,
-      long maxBytes) {
+  private Page<Cursor> byArrival(Cursor from, boolean unreadOnly, Owed owed, long maxBytes) {
     posts.order.onReader();
     Arrivals arrivals = posts.arrivals;
     long after = Math.max(arrivals.resolve(from), unreadOnly ? arrivals.read() : 0);
@@ -129,30 +171,57 @@ public final class PostReader {
       posts.rows.byArrival(after, unreadOnly, isRepeat.or(page));
     } while (posts.removeDamaged());
     long end = page.cutAfter instanceof PostStorage.Row row ? row.arrival() : posts.arrivals.last();
-    Set<String> authors = new TreeSet<>();
-    LongSummaryStatistics losses = new LongSummaryStatistics();
     // A page without holes has lost nothing.
-    for (Feed feed :
-        end - after > page.entries.size() ? posts.feeds.ofMessages() : List.<Feed>of()) {
-      long lost = lastLost.applyAsLong(feed);
-      if (lost > after && lost <= end && missed.test(feed)) {
-        authors.add(feed.author.name());
-        losses.accept(lost);
+    if (end - after > page.entries.size()) {
+      Collection<Feed> feeds = posts.feeds.ofMessages();
+      for (GapReason reason : GapReason.values()) {
+        Set<String> authors = new TreeSet<>();
+        LongSummaryStatistics losses = new LongSummaryStatistics();
+        for (Feed feed : feeds) {
+          if (feed.lastGapArrival() > after) {
+            owed.of(feed, reason, at -> at > after && at <= end)
+                .forEach(at -> {
+                  authors.add(feed.author.name());
+                  losses.accept(at);
+                });
+          }
+        }
+        if (!authors.isEmpty()) {
+          // A consumer acknowledges a gap by its cursor, which must cover all that the gap names.
+          long at = unreadOnly ? losses.getMax() : losses.getMin();
+          long before = page.entries.stream().filter(entry -> arrivalOf(entry) < at).count();
+          page.entries.add((int) before, new Gap(reason, List.copyOf(authors), cursorAt.apply(at)));
+        }
       }
     }
-    if (!authors.isEmpty()) {
-      // A consumer acknowledges a gap by its cursor, which must cover all that the gap names.
-      long at = unreadOnly ? losses.getMax() : losses.getMin();
-      long before =
-          page.entries.stream()
-              .filter(entry ->
-                  entry instanceof Message message
-                      && message.cursor != null
-                      && message.cursor.arrival() < at)
-              .count();
-      page.entries.add((int) before, new Gap(List.copyOf(authors), cursorAt.apply(at)));
-    }
     return new Page<>(page.entries, cursorAt.apply(end), page.cutAfter == null);
+  }
+
+  private static long arrivalOf(Entry entry) {
+    return Objects.requireNonNull(entry.cursor()).arrival();
+  }
+
+  /** What a listing lacks of the messages that this device is owed, as far as this node knows. */
+  public List<Gap> lacking() {
+    Map<GapReason, Set<String>> authors = new EnumMap<>(GapReason.class);
+    for (Feed feed : posts.feeds.ofMessages()) {
+      for (GapReason reason : posts.gaps.reasonsNow(feed)) {
+        authors.computeIfAbsent(reason, _ -> new TreeSet<>()).add(feed.author.name());
+      }
+    }
+    return authors.entrySet().stream()
+        .map(each -> new Gap(each.getKey(), List.copyOf(each.getValue()), null))
+        .toList();
+  }
+
+  /** The same as {@link #byTime}, and its last page ends with {@link #lacking}. */
+  public Page<Moment> log(Moment after, long maxBytes) {
+    Page<Moment> page = byTime(after, maxBytes);
+    if (page.last()) {
+      var _ = posts.removeDamaged();
+      page.entries().addAll(lacking());
+    }
+    return page;
   }
 
   /** Every message that is held, by the authors' clocks, and so each author's in order. */

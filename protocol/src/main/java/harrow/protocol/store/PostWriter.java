@@ -10,6 +10,7 @@ import harrow.protocol.kept.Attachment;
 import harrow.protocol.kept.Body;
 import harrow.protocol.kept.Digest;
 import harrow.protocol.kept.FeedHeader;
+import harrow.protocol.kept.Lineage;
 import harrow.protocol.kept.LivePost;
 import harrow.protocol.kept.MessageId;
 import harrow.protocol.kept.Post;
@@ -328,14 +329,19 @@ public final class PostWriter {
   private Post append(Open to, Body body, long sentUs, long ageUs) {
     Feed feed = to.feed;
     long latestUs = 0;
-    long previousUs = 0;
+    Feed last = null;
     for (Feed own : feed.isFile() ? List.<Feed>of() : posts.feeds.of(me.get().name())) {
       if (!own.isFile() && !posts.feeds.isVoid(own)) {
         latestUs = Math.max(latestUs, own.latestUs);
-        previousUs = own.count > 0 ? Math.max(previousUs, own.latestUs) : previousUs;
+        last = own.count > 0 && (last == null || own.latestUs > last.latestUs) ? own : last;
       }
     }
 
+    long previousUs = last == null ? 0 : last.latestUs;
+    Lineage lineage =
+        last == null || last.equals(feed)
+            ? null
+            : new Lineage(new Lineage.Ref(last.header.nonce(), last.had.last()), List.of());
     long timeUs = Math.max(Math.max(sentUs, feed.header.baseUs()), latestUs + 1);
     if (!feed.isFile()) {
       // The group's clock is common to all authors, and past whatever this disk has lost (H6).
@@ -344,7 +350,7 @@ public final class PostWriter {
       hasSent = true;
     }
     Post post =
-        new Post(++to.lastSeq, timeUs, previousUs, sentUs, body, to.link, new byte[0])
+        new Post(++to.lastSeq, timeUs, previousUs, sentUs, body, lineage, to.link, new byte[0])
             .signedBy(me.get(), feed.id);
     to.link = post.linkForNext(feed.id);
     to.payloadBytes += body.payload().bytes().length;

@@ -27,8 +27,6 @@ final class Posts {
   /** Messages that expire at different times are destroyed together, at most this late. */
   private static final long SWEEP_GAP_US = SECOND;
 
-  private static final long FORGET_GAP_US = 3600 * SECOND;
-
   final Records records;
   final PostStorage rows;
   final Feeds feeds;
@@ -39,13 +37,12 @@ final class Posts {
   final Provisional provisional;
   final Amendments amendments;
   final Omissions omissions;
+  final KeptGaps gaps;
   final TimeOff timeOff;
   final Parity parity;
   private final Replicas.Context context;
   private final Reach reach;
-
-  /** The feeds in which messages may have expired before they came here, and since which view. */
-  private final Map<Feed, Long> bereft = new LinkedHashMap<>();
+  private final EmptyFeeds emptyFeeds;
 
   /** This node's own keyed messages that must be stamped again, before this transaction ends. */
   private final Map<String, HeldPost> outdone = new LinkedHashMap<>();
@@ -55,7 +52,6 @@ final class Posts {
   private long dueUs;
   private long sweepUs;
   private boolean owesOffer;
-  private long forgetUs;
   private boolean hasDamage;
 
   Posts(Replicas.Context context, Records records, Reach reach, Supplier<Belonging> belonging) {
@@ -72,6 +68,8 @@ final class Posts {
     farHolders = new FarHolders(this, reach);
     amendments = new Amendments(context, this);
     omissions = new Omissions(context.identity().name(), this, reach);
+    gaps = new KeptGaps(this, reach);
+    emptyFeeds = new EmptyFeeds(this, reach);
     order =
         new AuthorOrder(
             context.identity().name(),
@@ -81,14 +79,11 @@ final class Posts {
             arrivals,
             omissions,
             farHolders,
-            this::raiseGaps);
+            gaps);
     dueUs = rows.nextDueUs();
     records.savedClock.load();
     feeds.all().forEach(feed -> records.postClock().follow(feed.latestUs));
     provisional = new Provisional(context.device(), this);
-    feeds.all().stream()
-        .filter(feed -> feed.expiredSeq > feed.mournedSeq)
-        .forEach(feed -> bereft.put(feed, reach.view()));
   }
 
   /** Whether this device is among a feed's recipients. */
@@ -338,7 +333,7 @@ final class Posts {
       owesOffer |= feed.withheldSeq > feed.expiredSeq;
       feed.expiredSeq = seq;
       reach.outsiders.onChanged();
-      bereft.put(feed, reach.view());
+      gaps.onNews(feed);
     }
     return isNews;
   }
@@ -359,6 +354,7 @@ final class Posts {
       arrivals.holes.add(row.feed(), row.seq(), row.arrival());
       if (feeds.find(row.feed()) instanceof Feed feed) {
         feed.had.remove(row.seq());
+        gaps.onDamaged(feed, row.arrival());
         parity.onChanged(feed, row.seq());
         feed.unshared.remove(row.seq());
         feeds.count(feed, row.seq(), row.bytes(), -1);
@@ -381,23 +377,12 @@ final class Posts {
       dueUs = rows.nextDueUs();
       sweepUs = dueUs <= nowUs ? nowUs : nowUs + SWEEP_GAP_US;
     }
-    for (Feed feed : List.copyOf(bereft.keySet())) {
-      String author = feed.author.name();
-      if (!order.isWaiting(author) && reach.hasAllOf(author, bereft.getOrDefault(feed, 0L))) {
-        raiseGap(feed);
-      }
-    }
-    if (nowUs >= forgetUs) {
-      // It is remembered for as long again as it was offered, so no neighbour teaches it afresh.
-      forgetUs = nowUs + FORGET_GAP_US;
-      keys.forgetOldest();
-      feeds.prolongFor(device -> !device.equals(records.self().name()) && !reach.isPresent(device));
-      feeds.all().stream()
-          .filter(feed -> feed.idleUs(nowUs) >= 2 * Feed.OFFERED_US)
-          .toList()
-          .forEach(feeds::remove);
-    }
-    return Math.min(Math.min(nextUs, forgetUs), Math.max(dueUs, sweepUs));
+    gaps.advance();
+    return Math.min(Math.min(nextUs, emptyFeeds.advance()), Math.max(dueUs, sweepUs));
+  }
+
+  boolean hasRoom() {
+    return context.storage().hasRoom();
   }
 
   private void expire(long nowUs) {
@@ -443,25 +428,5 @@ final class Posts {
     number.add(row.seq());
     var _ = feed.onGone(number);
     var _ = noteExpired(feed, row.seq());
-  }
-
-  private void raiseGaps(String author) {
-    bereft.keySet().stream()
-        .filter(feed -> feed.author.name().equals(author))
-        .toList()
-        .forEach(this::raiseGap);
-  }
-
-  private void raiseGap(Feed feed) {
-    bereft.remove(feed);
-    if (feed.equals(feeds.find(feed.key()))) {
-      long fromSeq = feed.firstUnmourned();
-      if (feed.replaced.firstLacking(fromSeq) <= feed.expiredSeq
-          || (feed.expiredSeq >= fromSeq && !feed.had.contains(feed.expiredSeq))) {
-        feed.onLost(arrivals.next(true), true);
-      }
-      feed.mournedSeq = feed.expiredSeq;
-      feeds.touch(feed);
-    }
   }
 }

@@ -57,12 +57,16 @@ final class Replaced {
     return isNews;
   }
 
-  /** An earlier build does not say, and takes all that is lacking for replaced. */
-  Spans presumed() {
+  /** An earlier build did not save it, and took all that is lacking for replaced. */
+  private Spans presumed() {
     Spans lacking = new Spans();
     lacking.add(1, Math.max(feed.had.last(), Math.max(feed.extent.lastSeq, feed.expiredSeq)));
     lacking.removeAll(feed.had);
     return lacking;
+  }
+
+  void removeFrom(Spans lacking) {
+    lacking.removeAll(excused);
   }
 
   /** The lowest number from that one on that this node has not had, and that may be a loss. */

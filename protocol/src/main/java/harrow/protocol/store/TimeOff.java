@@ -37,6 +37,7 @@ final class TimeOff {
     boolean isNews = feed.onGone(numbers);
     if (isNews) {
       posts.feeds.touch(feed);
+      posts.gaps.onNews(feed);
       if (feed.mayBeStale) {
         unchecked.put(feed, 1L);
       }

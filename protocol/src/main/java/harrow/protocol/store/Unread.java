@@ -151,28 +151,26 @@ public final class Unread {
     return kept.reader()
         .unread(
             after,
+            toldOf,
             feed -> {
-              if (feed.lostUnreadArrival <= toldOf) {
-                return false;
-              }
               load.accept(Had.FeedName.of(feed));
-              return feed.lostFileArrival > toldOf
-                  || !coversExpired(kept.posts(), had.of(Had.FeedName.of(feed)), feed);
+              return had.of(Had.FeedName.of(feed));
             },
             maxBytes);
   }
 
   /** Whether a reader with those numbers has lost nothing by the feed's expiries. */
   static boolean coversExpired(Posts posts, Spans read, Feed feed) {
-    Spans numbers = read;
+    Spans numbers = read.copy();
     if (feed.replaced.canBeAny()) {
       numbers = feed.replaced.besides(read, posts.rows);
-      numbers.remove(Math.max(1, feed.expiredSeq), feed.expiredSeq);
       numbers.addAll(read);
     }
     long lastSeq =
         Math.max(
             feed.expiredSeq, feed.header.kind() == FeedHeader.Kind.KEYED ? feed.had.last() : 0);
+    // Those that are lacking without proof of their expiry have gaps of their own.
+    numbers.addAll(posts.gaps.lacking(feed, 1, lastSeq));
     long seq = numbers.firstAbsent(feed.extent.ownFromSeq);
     for (int left = MAX_LOOKUPS;
         seq <= lastSeq

@@ -64,7 +64,8 @@ final class Room {
           slotOf(message).ifPresent(shownEarly::remove);
         }
       }
-      case KeptEvent.Expired expired -> note("expired", expired.authors());
+      case KeptEvent.Expired gap ->
+          note(gap.reason().equals("expired") ? "expired" : "kept_" + gap.reason(), gap.authors());
       case KeptEvent.UpToDate _ -> {
         diskHasFailed = false;
         begin();

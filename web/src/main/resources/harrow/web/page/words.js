@@ -249,10 +249,15 @@ export function happening({ kind, devices, quote }) {
         text: `Merged: back in touch with ${who}. Kept lines will follow. You may have missed others.`,
       };
     case "expired":
-      return {
-        tone: "warn",
-        text: `Gap: kept lines${who && ` from ${who}`} have expired, and cannot be shown.`,
-      };
+      return keptGap(who, "have expired, and cannot be shown.");
+    case "kept_revoked":
+      return keptGap(who, "are withheld, since their author has been revoked.");
+    case "kept_out_of_reach":
+      return keptGap(who, "were out of reach. They may still come.");
+    case "kept_may_have_belonged":
+      return keptGap(who, "left this device out, and may have been meant for it.");
+    case "kept_damaged":
+      return keptGap(who, "were damaged on the node's disk. They may still come.");
     case "disk":
       return {
         tone: "bad",
@@ -379,4 +384,13 @@ function hearers({ here, away, complete }, node) {
 /** @param {string} words */
 export function sentence(words) {
   return `${words.charAt(0).toUpperCase()}${words.slice(1).trim()}.`;
+}
+
+/**
+ * @param {string} who
+ * @param {string} fate
+ * @returns {{tone: "warn", text: string}}
+ */
+function keptGap(who, fate) {
+  return { tone: "warn", text: `Gap: kept lines${who && ` from ${who}`} ${fate}` };
 }
