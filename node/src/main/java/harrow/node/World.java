@@ -122,6 +122,17 @@ record World(
             + " Switch one off, or revoke the name and issue it again.");
   }
 
+  @Override
+  public void overruled(String group, boolean wasJoin) {
+    log.warn(
+        ("overruled group=" + group + ": ")
+            + (wasJoin
+                ? "this device's disk holds a join, and the group a leave that may be later. So"
+                    + " it does not belong. If it should, join again."
+                : "this device's disk holds a leave, and the group a join that may be later. So"
+                    + (" it still belongs. If it should not, repeat `harrow leave " + group + "`.")));
+  }
+
   /** Keeps the peers that a person named as well, since the next start may not name them. */
   @Override
   public void remember(Memory memory) {

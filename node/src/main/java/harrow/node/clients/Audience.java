@@ -116,6 +116,12 @@ final class Audience {
     return dueUs;
   }
 
+  void warn(Event.Unheard unheard) {
+    if (view != null) {
+      tellAll(Gaps.ofAbsent(view, unheard.devices()));
+    }
+  }
+
   void warn(Event.Forgery forgery) {
     tellAll(new Notice.Forgery(forgery));
   }

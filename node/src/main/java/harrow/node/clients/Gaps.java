@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  * delivered the same (V9). So a message can pass a client by in only three ways: it is sent by a
  * device that has gone on without this one, or by one that has since been in another view, or while
  * the client was not attached. The protocol says which leavers and joiners prove otherwise (V10,
- * V24).
+ * V24, V25).
  */
 final class Gaps {
   private Gaps() {}
@@ -36,7 +36,7 @@ final class Gaps {
         : Optional.of(gap(view, Gap.Reason.REJOIN, List.of()));
   }
 
-  /** The gap for devices that are away, though the client has not seen them go. */
+  /** The gap for devices that are away, though the client has had none for their going. */
   static Gap ofAbsent(Event.View view, List<String> devices) {
     return gap(view, Gap.Reason.SPLIT, devices);
   }

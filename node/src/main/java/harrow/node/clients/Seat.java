@@ -242,6 +242,7 @@ final class Seat {
         audience.correct(missing);
         return true;
       }
+      case Event.Unheard unheard -> audience.warn(unheard);
       case Event.Rekeying _ -> audience.rekey();
       case Event.Forgery forgery -> audience.warn(forgery);
       case Event.Left left -> {

@@ -29,8 +29,7 @@ final class RecordFormat {
   /** Some 400,000 records of ordinary length. */
   private static final int MAX_BYTES = 64 << 20;
 
-  /** A file that is torn ends within a line, and may lack later ones. */
-  record Contents(Map<String, List<byte[]>> tables, int damagedLines, boolean isTorn) {}
+  record Contents(Map<String, List<byte[]>> tables, int damagedLines) {}
 
   private RecordFormat() {}
 
@@ -79,29 +78,10 @@ final class RecordFormat {
       if (lacksHeader && tables.isEmpty()) {
         throw new IOException("it does not begin with '" + HEADER + "'");
       }
-      try (FileChannel whole = FileChannel.open(file)) {
-        return new Contents(tables, damaged, !endsALine(whole));
-      }
+      return new Contents(tables, damaged);
     } catch (IllegalArgumentException e) {
       throw new IOException("a record is not base64", e);
     }
-  }
-
-  /** Takes off the last newline, which loses no record, and which even a full disk allows. */
-  static void tear(Path file, boolean durably) throws IOException {
-    try (FileChannel channel = FileChannel.open(file, READ, WRITE)) {
-      if (endsALine(channel)) {
-        channel.truncate(channel.size() - 1);
-      }
-      if (durably) {
-        channel.force(true);
-      }
-    }
-  }
-
-  private static boolean endsALine(FileChannel channel) throws IOException {
-    ByteBuffer last = ByteBuffer.allocate(1);
-    return channel.size() > 0 && channel.read(last, channel.size() - 1) == 1 && last.get(0) == '\n';
   }
 
   private static String checksum(String table, String data) {

@@ -50,7 +50,7 @@ final class RecordLog implements Closeable {
   /** A log this short is not worth rewriting. */
   private static final int SLACK_BYTES = 64 << 10;
 
-  /** The table whose one record is the time at which the file was made. A copy has another. */
+  /** Earlier builds kept this table to tell the file from a copy, and nothing reads it now. */
   private static final String BIRTH = "birth";
 
   private final Path file;
@@ -95,14 +95,7 @@ final class RecordLog implements Closeable {
     try {
       RecordFormat.Contents contents = RecordFormat.read(file);
       written = contents.tables();
-      if (written.remove(BIRTH) instanceof List<byte[]> noted
-          && !Arrays.equals(noted.getLast(), birthOf(file))) {
-        written.put(Memory.COPIED, List.of());
-      }
-      // A disk that is read-only could not even be marked as behind.
-      if (contents.isTorn() || contents.damagedLines() > 0 || !Files.isWritable(file)) {
-        written.keySet().removeIf(table -> table.startsWith(Memory.ENDS));
-      }
+      written.remove(BIRTH);
       if (contents.damagedLines() > 0) {
         warn.accept(
             "skipped "
@@ -220,41 +213,17 @@ final class RecordLog implements Closeable {
     Path directory = file.resolveSibling("");
     StateDirectory.makeDirectory(directory);
     closeLog();
-    // Nothing can be appended until the syncs have ended, which may be never.
-    markAsBehind(false);
     // With nothing to lose, the first records need not wait for a sync before they count.
     Path draft = Files.exists(file) ? file.resolveSibling(file.getFileName() + ".new") : file;
     Files.deleteIfExists(draft);
     FileChannel channel = FileChannel.open(draft, CREATE_NEW, WRITE);
     log = channel;
     logKey = Files.readAttributes(draft, BasicFileAttributes.class).fileKey();
-    writeAll(channel, RecordFormat.encodeFile(withBirthOf(draft, tables)));
+    writeAll(channel, RecordFormat.encodeFile(tables));
     disk.force(channel);
     Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
     DirectorySync.force(directory);
     rewriteAtBytes = 2 * channel.size() + SLACK_BYTES;
-  }
-
-  /** Adds nothing on a file system that keeps no such time. */
-  private static Map<String, List<byte[]>> withBirthOf(
-      Path empty, Map<String, List<byte[]>> tables) {
-    Map<String, List<byte[]>> all = new LinkedHashMap<>();
-    try {
-      byte[] birth = birthOf(empty);
-      // Where there is none, Java gives the time of the last change.
-      Files.setLastModifiedTime(empty, FileTime.fromMillis(0));
-      if (Arrays.equals(birth, birthOf(empty))) {
-        all.put(BIRTH, List.of(birth));
-      }
-    } catch (IOException _) {
-      // A copy will pass for the original, as a snapshot does.
-    }
-    all.putAll(tables);
-    return all;
-  }
-
-  private static byte[] birthOf(Path file) throws IOException {
-    return Files.getAttribute(file, "creationTime").toString().getBytes(US_ASCII);
   }
 
   private boolean sync(@Nullable FileChannel channel) {
@@ -285,21 +254,10 @@ final class RecordLog implements Closeable {
   private void retryLater(Map<String, List<byte[]>> tables, IOException cause) {
     closeLog();
     unsaved.compareAndSet(null, tables);
-    markAsBehind(true);
     if (retries == null && !writer.isShutdown()) {
       warn.accept("cannot save the register, and will keep trying: " + cause);
       int gap = StateDirectory.RETRY_S;
       retries = writer.scheduleWithFixedDelay(this::write, gap, gap, TimeUnit.SECONDS);
-    }
-  }
-
-  private void markAsBehind(boolean durably) {
-    try {
-      if (!released) {
-        RecordFormat.tear(file, durably);
-      }
-    } catch (IOException _) {
-      // The failure that led here is reported, and this is tried again with it.
     }
   }
 

@@ -4,7 +4,6 @@ import static harrow.node.clients.Pair.GROUP;
 import static harrow.protocol.station.Agenda.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harrow.testing.OpenBug;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -36,12 +35,11 @@ class TalkApartTest {
   }
 
   @Test
-  @OpenBug(id = "B1231", failsWith = "the gaps for one that never came back")
   void orOnceHeHasResigned() {
     bo.ask(new Request.Resign(GROUP, null));
     net.runFor(9 * SECOND);
 
     assertThat(ana.await(Notice.Missing.class).missing().absence().missing()).isEmpty();
-    assertThat(ana.all(Notice.Gap.class)).as("the gaps for one that never came back").isNotEmpty();
+    assertThat(ana.all(Notice.Gap.class)).flatMap(Notice.Gap::devices).containsExactly("bo");
   }
 }

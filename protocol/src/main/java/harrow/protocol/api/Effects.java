@@ -64,6 +64,12 @@ public interface Effects {
   /** For the operator: two devices of that name are running, and one is kept out (L1, V18). */
   default void twin(String name) {}
 
+  /**
+   * For the operator: a join or a leave from before the node started has given way to its opposite,
+   * which may be the later of the two (G8).
+   */
+  default void overruled(String group, boolean wasJoin) {}
+
   /** Asks that this replace what is kept for the next start. Losing it costs only time. */
   void remember(Memory memory);
 }

@@ -66,6 +66,12 @@ public sealed interface Event {
   /** Corrects who is missing from the view that was installed last (G6). */
   record Missing(String group, String view, Status.Absence absence) implements Event {}
 
+  /**
+   * Those devices left without a gap, and have since resigned with no proof that they were in no
+   * other view meanwhile (V25).
+   */
+  record Unheard(String group, List<String> devices) implements Event {}
+
   /** The view has ended, and sends are held until the next. */
   record Rekeying(String group) implements Event {}
 

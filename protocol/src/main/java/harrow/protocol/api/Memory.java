@@ -20,18 +20,6 @@ public record Memory(
     long uplinkRate) {
   public static final Memory EMPTY = new Memory(List.of(), List.of());
 
-  /**
-   * The names of the tables that say where memberships ended begin so (V24). A disk that may have
-   * lost later records must not hand those back, since they vouch for the device's silence.
-   */
-  public static final String ENDS = "ended";
-
-  /**
-   * A disk hands back an empty table of this name if it finds that it is a copy, such as a backup.
-   * The device may have done anything since the copy was made (G7).
-   */
-  public static final String COPIED = "copied";
-
   public Memory(List<Address> peers, List<byte[]> revocations) {
     this(peers, revocations, Map.of());
   }

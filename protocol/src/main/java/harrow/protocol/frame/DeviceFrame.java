@@ -13,7 +13,7 @@ public sealed interface DeviceFrame extends Frame {
         new Kind(0, Ask.class, in -> new Ask(in.list(Ask.MOST, CredentialName::read))),
         new Kind(1, Give.class, in -> new Give(in.list(Give.MOST, Reader::blob))),
         new Kind(2, Resign.class, in -> new Resign(in.text(), in.blob())),
-        new Kind(3, Noted.class, in -> new Noted(in.text(), in.blob())),
+        new Kind(3, Noted.class, in -> new Noted(in.text(), in.blob(), in.number())),
         new Kind(4, Challenge.class, in -> new Challenge(in.text(), in.id())),
         new Kind(5, StillGone.class, in -> new StillGone(in.text(), in.id())),
         new Kind(6, Widened.class, in -> new Widened(in.blob())));
@@ -42,11 +42,15 @@ public sealed interface DeviceFrame extends Frame {
     }
   }
 
-  /** A member's answer to that: the receiver's registration, as it now stands there. */
-  record Noted(String group, byte[] registration) implements DeviceFrame {
+  /**
+   * A member's answer to that: the receiver's registration, as it now stands there.
+   *
+   * @param heldMs for how long at least the member has held it
+   */
+  record Noted(String group, byte[] registration, long heldMs) implements DeviceFrame {
     @Override
     public void write(Writer out) {
-      out.text(group).blob(registration);
+      out.text(group).blob(registration).number(heldMs);
     }
   }
 

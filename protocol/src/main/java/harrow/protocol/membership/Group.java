@@ -401,8 +401,8 @@ public final class Group {
     return belongings.in(viewId(), members());
   }
 
-  private Status.Absence missingFrom(View installed, List<Member> joiners) {
-    return seat.missingFrom(installed, joiners);
+  private Status.Absence missingFrom(View installed, List<Member> joiners, List<Member> left) {
+    return seat.missingFrom(installed, joiners, left);
   }
 
   public Status.Absence absence() {

@@ -496,8 +496,8 @@ final class Seat implements Surroundings {
     return rekey.isUnderWay();
   }
 
-  Status.Absence missingFrom(View installed, List<Member> joiners) {
-    return register.onInstalled(installed.label(), installed.roster(), joiners);
+  Status.Absence missingFrom(View installed, List<Member> joiners, List<Member> left) {
+    return register.onInstalled(installed.label(), installed.roster(), joiners, left);
   }
 
   Status.Absence absence() {

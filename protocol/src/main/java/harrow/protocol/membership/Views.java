@@ -25,7 +25,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.OptionalLong;
-import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The succession of one member's views: the one installed, and how it gives way to the next. */
@@ -44,6 +43,12 @@ final class Views {
     boolean hasNewcomers() {
       return old == null || hasOutsiders(next.roster(), old);
     }
+  }
+
+  /** Says who is missing from a view that is being installed. */
+  interface Absences {
+    /** The members are those who come, and those who go, without a gap. */
+    Status.Absence missingFrom(View next, List<Member> joiners, List<Member> left);
   }
 
   private final View.Context context;
@@ -73,15 +78,15 @@ final class Views {
   private List<Origin> origins = List.of();
 
   private final LastMembership before;
-  private final BiFunction<View, List<Member>, Status.Absence> missingFrom;
+  private final Absences absences;
 
   Views(
       View.Context context,
       LastMembership before,
-      BiFunction<View, List<Member>, Status.Absence> missingFrom) {
+      Absences absences) {
     this.context = context;
     this.before = before;
-    this.missingFrom = missingFrom;
+    this.absences = absences;
     before.onJoin();
     station = context.station();
     group = context.group();
@@ -288,10 +293,11 @@ final class Views {
     BitSet leavers = (BitSet) departed.clone();
     leavers.or(origin.holding().departed());
     noteSigned(origin.holding().leaves());
-    List<String> left = old == null ? List.of() : Roster.labels(leaves.goneForGood(old));
+    List<Member> left = old == null ? List.of() : leaves.goneForGood(old);
     List<Member> joiners = joinersOf(next);
     leaves.onInstalled(next.id(), next.roster(), otherViews());
     origins = List.of();
+    before.onView(me.origin());
     previous = old;
     current = next;
     open = true;
@@ -313,8 +319,8 @@ final class Views {
             labels,
             movers.size() == labels.size() ? labels : Roster.labels(movers),
             Roster.labels(joiners),
-            left,
-            missingFrom.apply(next, joiners),
+            Roster.labels(left),
+            absences.missingFrom(next, joiners, left),
             next.keyId(),
             next.audit(),
             decided.cause().name().toLowerCase(Locale.ROOT)));

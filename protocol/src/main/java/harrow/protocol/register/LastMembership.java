@@ -1,6 +1,7 @@
 package harrow.protocol.register;
 
 import harrow.protocol.frame.RollCallFrame.Holding;
+import harrow.protocol.roster.Incarnation;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
@@ -9,13 +10,16 @@ import java.util.List;
 import java.util.OptionalLong;
 
 /**
- * Where this device's last membership of one group ended. Its next join says so, and a member that
- * did not see it end there knows that it may have missed something (V24).
+ * Where this device's last membership of one group ended. Its next join or leave says so, and a
+ * member that did not see it end there knows that it may have missed something (V24, V25).
+ *
+ * <p>Any start may be from an old disk, so only the present run can vouch for that. The disk says
+ * only that there was a membership, and of what kind.
  */
 public final class LastMembership {
   private static final long NONE = 0;
 
-  /** It is no leave's end. The disk holds it during a membership, in case the node is killed. */
+  /** It is no leave's end, and stands for whatever earlier runs have done. */
   private static final long UNKNOWN = 1;
 
   private final Agenda agenda;
@@ -25,7 +29,7 @@ public final class LastMembership {
   private boolean hasVisitor;
   private boolean hadBelonged;
   private boolean hasBelonged;
-  private long savedEnd = NONE;
+  private int lastJoin;
   private List<byte[]> records = List.of();
 
   LastMembership(Agenda agenda) {
@@ -35,23 +39,17 @@ public final class LastMembership {
 
   void restore(byte[] record) {
     Reader in = new Reader(record);
-    end = in.id();
-    savedEnd = end;
-    hadVisitor = in.remaining() > 0 ? in.flag() : end != NONE;
+    boolean hadEnd = in.id() != NONE;
+    end = UNKNOWN;
+    hadVisitor = in.remaining() > 0 ? in.flag() : hadEnd;
     hadBelonged = in.remaining() > 0 && in.flag();
     records = List.of(record);
   }
 
-  /** The register shows that there was one. The record of its end may be lost, or never written. */
+  /** The register shows that there was one, though its record may be lost. */
   void presume() {
     hadVisitor = true;
-    forgetEnd();
-  }
-
-  /** The device may have been in views that this disk does not know of. */
-  void forgetEnd() {
     end = UNKNOWN;
-    save(end);
   }
 
   /** What a joiner answers a roll call with. */
@@ -62,7 +60,18 @@ public final class LastMembership {
   }
 
   public void onJoin() {
-    save(UNKNOWN);
+    if (records.isEmpty()) {
+      save();
+    }
+  }
+
+  public void onView(Incarnation membership) {
+    lastJoin = membership.join();
+  }
+
+  /** The number of this run's last join that led to a view, or 0 if none has. */
+  int lastJoin() {
+    return lastJoin;
   }
 
   /** A membership that had no view has no end. */
@@ -71,14 +80,13 @@ public final class LastMembership {
       end = reached.getAsLong();
       endedUs = agenda.nowUs();
     }
-    save(end);
   }
 
   /** See {@link harrow.protocol.api.Protocol#expectVisitor}. */
   public void expectVisitor(boolean expected) {
     if (hasVisitor != expected) {
       hasVisitor = expected;
-      save(savedEnd);
+      save();
       agenda.soon();
     }
   }
@@ -92,7 +100,7 @@ public final class LastMembership {
     if (!hasBelonged) {
       hasBelonged = true;
       if (!records.isEmpty()) {
-        save(savedEnd);
+        save();
       }
     }
   }
@@ -107,12 +115,12 @@ public final class LastMembership {
     return records;
   }
 
-  private void save(long reached) {
-    savedEnd = reached;
+  /** Earlier builds kept an end in its first field. */
+  private void save() {
     records =
         List.of(
             new Writer(Long.BYTES + 2)
-                .id(reached)
+                .id(UNKNOWN)
                 .flag(hadVisitor || hasVisitor)
                 .flag(hadBelonged || hasBelonged)
                 .toBytes());

@@ -11,23 +11,24 @@ import harrow.protocol.link.Links;
 import harrow.protocol.roster.Member;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Station;
-import harrow.protocol.wire.Reader;
-import harrow.protocol.wire.Writer;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps this device's own registration in one group in line with what its users asked (G4, G8). */
+/**
+ * Keeps this device's own registration in one group in line with what its users asked (G4, G8). A
+ * request of this run outbids whatever the device is shown. One of an earlier run may come from an
+ * old disk, so it outbids only a registration that is proved to be older.
+ */
 final class OwnRegistration {
+  /** What has been asked in this run. */
   private enum Wish {
     NONE,
     JOIN,
-    LEAVE,
-    /** These two are from an earlier run, and so from a disk that may be an old one. */
-    EARLIER_JOIN,
-    EARLIER_LEAVE
+    LEAVE
   }
 
   /** Two copies of one device that wish otherwise would outbid each other for ever. */
@@ -40,78 +41,52 @@ final class OwnRegistration {
 
   private static final int MAX_NOTED = 16;
 
-  /**
-   * What this device has yet to get across.
-   *
-   * @param leave whether that is a leave which no member has noted
-   * @param tag that of its last leave (see {@link Serials})
-   * @param isBlind whether it came from a disk that held no registration of this device
-   * @param join whether that is a join which no member is known to have
-   */
-  private record Owed(boolean leave, int tag, boolean isBlind, boolean join) {
-    static final Owed NOTHING = new Owed(false, Serials.NO_TAG, false, false);
-
-    byte[] encode() {
-      return new Writer(8).flag(leave).number(tag).flag(isBlind).flag(join).toBytes();
-    }
-
-    static Owed read(Reader in) {
-      boolean leave = in.flag();
-      return in.remaining() == 0
-          ? new Owed(leave, Serials.NO_TAG, false, false)
-          : new Owed(leave, in.upTo(Serials.NO_TAG), in.flag(), in.flag());
-    }
-  }
-
   final Register register;
   private final Station station;
+  private final LastMembership last;
   private final Set<Link> told = new HashSet<>();
   private final Set<String> notedBy = new TreeSet<>();
   private Wish wish = Wish.NONE;
-  private Owed owed = Owed.NOTHING;
-  private boolean knowsItsPast;
+
+  /** A join is forgotten once a member has it. A leave is not, since that member may be behind. */
+  private @Nullable LastRequest request;
+
+  /** The registration that the disk held at the start, or that this run signed last. */
+  private @Nullable Registration signed;
+
+  private @Nullable Registration announced;
+  private boolean hasCorrected;
+  private boolean hasWarned;
   private List<byte[]> records = List.of();
   private @Nullable Address reviewedAddress;
   private long correctedUs = Agenda.LONG_AGO;
   private long retellUs = RETELL_US;
   private long toldUs = Agenda.LONG_AGO;
 
-  OwnRegistration(Station station, Register register) {
+  OwnRegistration(Station station, Register register, LastMembership last) {
     this.station = station;
     this.register = register;
+    this.last = last;
   }
 
   void restore(byte[] record) {
-    owed = Owed.read(new Reader(record));
+    request = LastRequest.decode(record);
     records = List.of(record);
   }
 
-  /** Any join that outnumbers this disk's leave may have followed it, so none is outbid. */
-  void onCopied() {
-    if (!owed.join) {
-      owe(Owed.NOTHING);
-    }
-  }
-
-  /**
-   * A leave may yet have to outbid a join that this disk never held. Once it is noted, and unless
-   * it was blind, it stands by its number alone, or an old disk would undo later joins. A join that
-   * the disk does hold outweighs the record, which may be stale.
-   */
   void onRestored() {
-    knowsItsPast = register.find(station.identity.name()) != null;
-    if (isGranted() && !belongs() && (owed.leave || (owed.isBlind && owed.tag != Serials.NO_TAG))) {
-      wish = Wish.EARLIER_LEAVE;
-    } else if (isGranted()
-        && register.find(station.identity.name()) instanceof Registration last
-        && last.isJoin()
-        && last.credential().generation() < signer().credential().generation()
-        && !signer().credential().follows(last.credential().generation())) {
+    signed = register.find(station.identity.name());
+    if (isOverruled()) {
+      // An earlier run has given way already, or the record is stale.
+      remember(null);
+    }
+    if (latest() instanceof Registration join
+        && join.isJoin()
+        && join.credential().generation() < signer().credential().generation()
+        && !signer().credential().follows(join.credential().generation())) {
       // The earlier credential may soon be revoked, as at a deputy's end, and its join with it.
-      sign(true);
-      owe(new Owed(false, Serials.NO_TAG, false, true));
-    } else if (isGranted() && belongs() && owed.join && owed.isBlind) {
-      wish = Wish.EARLIER_JOIN;
+      sign(Serials.joinAfter(join.serial()));
+      remember(new LastRequest(true, 0, 0));
     }
   }
 
@@ -120,22 +95,26 @@ final class OwnRegistration {
     return records;
   }
 
-  private void owe(Owed next) {
-    if (!next.equals(owed)) {
-      owed = next;
-      records = List.of(next.encode());
+  private void remember(@Nullable LastRequest next) {
+    if (!Objects.equals(next, request)) {
+      request = next;
+      records = List.of(LastRequest.encode(next));
     }
   }
 
-  private boolean isGranted() {
-    return station.identityIn(register.group).credential().grants(register.group);
+  /** Returns whether it is a new one. */
+  private boolean wish(Wish next) {
+    if (wish == next) {
+      return false;
+    }
+    wish = next;
+    hasCorrected = false;
+    remember(LastRequest.now(next == Wish.JOIN, station));
+    return true;
   }
 
   void join() {
-    wish = Wish.JOIN;
-    boolean isNews = owed.join || isAtOdds();
-    owe(new Owed(false, Serials.NO_TAG, isNews && (owed.isBlind || !knowsItsPast), isNews));
-    if (isAtOdds()) {
+    if (wish(Wish.JOIN) && isAtOdds()) {
       sign();
     }
   }
@@ -143,25 +122,14 @@ final class OwnRegistration {
   /** A member has compared its register with this one, and this device's join stands. */
   void onCaughtUp() {
     if (wish == Wish.JOIN && !isAtOdds()) {
-      knowsItsPast = true;
-      owe(Owed.NOTHING);
+      remember(null);
     }
-  }
-
-  private boolean wishesToJoin() {
-    return wish == Wish.JOIN || wish == Wish.EARLIER_JOIN;
   }
 
   /** Returns the members that have said that they hold the leave. */
   List<String> leave() {
-    boolean isNew = wish != Wish.LEAVE;
-    wish = Wish.LEAVE;
-    if (isNew) {
+    if (wish(Wish.LEAVE)) {
       register.joinTimes.onResigned();
-      int tag =
-          Serials.tagFor(
-              station.runKey.id(), held() instanceof Registration held ? held.serial() : 0);
-      owe(new Owed(true, tag, owed.isBlind || !knowsItsPast, false));
       sign();
     } else if (notedBy.isEmpty()) {
       told.clear();
@@ -173,15 +141,13 @@ final class OwnRegistration {
    * Signs again if a peer has shown a higher serial number of its own, or if the node has moved.
    */
   void review() {
-    if (wish == Wish.EARLIER_LEAVE
-        && register.find(station.identity.name()) instanceof Registration latest
-        && Serials.isJoinAfter(owed.tag, latest.serial())) {
-      // This disk has been put back, and the device had joined again meanwhile.
-      wish = Wish.NONE;
-      owe(Owed.NOTHING);
+    if (isOverruled() && request instanceof LastRequest undated && !undated.isDated(station)) {
+      warn(undated);
+      remember(null);
     }
     if (isAtOdds() && station.agenda.due(correctedUs + CORRECTION_GAP_US)) {
       correctedUs = station.nowUs();
+      hasCorrected = true;
       sign();
     }
     Address address = station.contact().address();
@@ -193,40 +159,52 @@ final class OwnRegistration {
     }
   }
 
+  /**
+   * One that this disk had lost is signed over once even if it agrees. Otherwise it would pass for
+   * older than a request between the two, which some other old disk may still hold.
+   */
   private boolean isAtOdds() {
     return wish != Wish.NONE
-        && !(held() instanceof Registration held && held.isJoin() == wishesToJoin());
+        && !(held() instanceof Registration held
+            && held.isJoin() == (wish == Wish.JOIN)
+            && (held.equals(signed) || hasCorrected));
+  }
+
+  /** Whether an earlier run's request has met its opposite, with a higher number. */
+  private boolean isOverruled() {
+    return wish == Wish.NONE
+        && request != null
+        && latest() instanceof Registration latest
+        && latest.isJoin() != request.joins();
+  }
+
+  private void warn(LastRequest overruled) {
+    if (!hasWarned) {
+      hasWarned = true;
+      station.effects.overruled(register.group, overruled.joins());
+    }
   }
 
   private void sign() {
-    sign(wishesToJoin());
-  }
-
-  private void sign(boolean joins) {
     // The numbers go on under a new credential, so that they still show whether a leave lies
     // between.
-    int last =
-        held() instanceof Registration held
-            ? held.serial()
-            : register.find(station.identity.name()) instanceof Registration before
-                    && before.credential().generation() < signer().credential().generation()
-                ? before.serial()
-                : 0;
-    int serial = joins ? Serials.joinAfter(last) : Serials.leaveAfter(last, owed.tag);
+    int serial = latest() instanceof Registration latest ? latest.serial() : 0;
+    sign(wish == Wish.JOIN ? Serials.joinAfter(serial) : Serials.leaveAfter(serial));
+  }
+
+  private void sign(int serial) {
     if (serial > Member.MAX_SERIAL) {
       // Only a copy of this device's key could have used the numbers up.
       return;
     }
     Registration next =
-        Registration.sign(signer(), register.group, station.contact(), serial, station.runKey.id());
+        Registration.sign(signer(), register.group, station.contact(), serial, station.runKey.id(), last.lastJoin());
     // A later credential of this name has the last word.
     if (!(register.find(next.device()) instanceof Registration latest
         && latest.isLaterThan(next))) {
       register.put(next);
-      told.clear();
-      retellUs = RETELL_US;
+      signed = next;
       notedBy.clear();
-      owe(joins ? owed : new Owed(true, owed.tag, owed.isBlind, false));
     }
   }
 
@@ -249,13 +227,13 @@ final class OwnRegistration {
 
   /** What a view should list this device with. It is odd if the device belongs. */
   int serial() {
-    int last = held() instanceof Registration held ? held.serial() : 0;
-    return wish == Wish.JOIN ? last | 1 : last;
+    int serial = held() instanceof Registration held ? held.serial() : 0;
+    return wish == Wish.JOIN ? serial | 1 : serial;
   }
 
-  /** A leave that an earlier run saw noted does not count, since the disk may be an old one. */
+  /** An earlier run's leave does not count, since the disk may be an old one. */
   boolean isSureToHaveLeft() {
-    return wish == Wish.LEAVE || (wish == Wish.EARLIER_LEAVE && owed.leave);
+    return wish == Wish.LEAVE;
   }
 
   boolean belongs() {
@@ -265,26 +243,28 @@ final class OwnRegistration {
   }
 
   boolean hasLeft() {
-    return wish == Wish.NONE ? heldLeave() != null : !wishesToJoin();
+    return wish == Wish.NONE
+        ? latest() instanceof Registration latest && !latest.isJoin()
+        : wish == Wish.LEAVE;
   }
 
-  /** Whether it has a registration that no tree will carry. */
+  /** Whether it has a registration that no tree will carry, or needs to know that one's age. */
   boolean hasNews() {
-    return hasLeft() || (owed.join && !register.hasMembership());
-  }
-
-  private @Nullable Registration news() {
-    return hasLeft() ? heldLeave() : isGranted() ? held() : null;
+    return hasLeft() || isOverruled() || (request != null && !register.hasMembership());
   }
 
   /** It may have been signed under an earlier credential, and is none the worse for that. */
-  private @Nullable Registration heldLeave() {
+  private @Nullable Registration latest() {
     return register.find(station.identity.name()) instanceof Registration latest
-            && !latest.isJoin()
             && latest.credential().generation() <= signer().credential().generation()
-            && isGranted()
+            && station.identityIn(register.group).credential().grants(register.group)
         ? latest
         : null;
+  }
+
+  /** Null while it waits to be corrected. */
+  private @Nullable Registration news() {
+    return isAtOdds() ? null : latest();
   }
 
   /** A device that is in no tree tells each peer that it talks to anyway (G8). */
@@ -292,7 +272,11 @@ final class OwnRegistration {
     if (!(news() instanceof Registration news)) {
       return;
     }
-    if (notedBy.isEmpty() && !told.isEmpty() && station.nowUs() - toldUs >= retellUs) {
+    if (!news.equals(announced)) {
+      announced = news;
+      told.clear();
+      retellUs = RETELL_US;
+    } else if (notedBy.isEmpty() && !told.isEmpty() && station.nowUs() - toldUs >= retellUs) {
       told.clear();
       // Nobody may ever use a group that this device once joined alone.
       retellUs = news.isJoin() ? Math.min(4 * retellUs, LONGEST_RETELL_US) : RETELL_US;
@@ -310,20 +294,37 @@ final class OwnRegistration {
     }
   }
 
-  /** A member of the group holds that registration of this device. */
-  void onNoted(Link member, Registration theirs) {
+  /** A member of the group has held that registration of this device for at least so long. */
+  void onNoted(Link member, Registration theirs, long heldUs) {
     if (!told.contains(member) || !theirs.device().equals(station.identity.name())) {
       return;
     }
     var _ = register.offer(theirs);
     review();
-    if (hasNews() && news() instanceof Registration news) {
-      if (news.isLaterThan(theirs)) {
-        told.remove(member);
-      } else if (notedBy.size() < MAX_NOTED) {
-        notedBy.add(member.name());
-        owe(news.isJoin() ? Owed.NOTHING : new Owed(false, owed.tag, owed.isBlind, false));
+    if (!hasNews() || !(news() instanceof Registration news)) {
+      return;
+    }
+    if (news.isLaterThan(theirs)) {
+      told.remove(member);
+    } else if (!isOverruled()) {
+      onHeldBy(member, news);
+    } else if (request instanceof LastRequest earlier && !theirs.isLaterThan(news)) {
+      if (earlier.isYoungerThan(heldUs, station)) {
+        // The lowest number that will do loses to any later registration that this member lacks.
+        sign(earlier.joins() ? Serials.joinAfter(news.serial()) : news.serial() + 1);
+      } else {
+        onHeldBy(member, news);
+        warn(earlier);
       }
+    }
+  }
+
+  private void onHeldBy(Link member, Registration news) {
+    if (notedBy.size() < MAX_NOTED) {
+      notedBy.add(member.name());
+    }
+    if (news.isJoin() && !isOverruled()) {
+      remember(null);
     }
   }
 

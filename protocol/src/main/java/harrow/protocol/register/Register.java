@@ -65,6 +65,7 @@ final class Register {
   private final Station station;
   private final Map<String, Registration> signed = new LinkedHashMap<>();
   private final Map<String, Sighting> sighted = new LinkedHashMap<>();
+  private final Map<String, Long> arrivedUs = new HashMap<>();
   private Map<String, Integer> changesInPeriod = new HashMap<>();
   private long periodUs = Agenda.LONG_AGO;
   private @Nullable Consumer<String> listener;
@@ -116,6 +117,7 @@ final class Register {
   void put(Registration registration) {
     String device = registration.device();
     signed.put(device, registration);
+    arrivedUs.put(device, station.nowUs());
     sighted.computeIfPresent(device, (_, seen) -> seen.isCoveredBy(registration) ? null : seen);
     digest = null;
     version++;
@@ -406,6 +408,11 @@ final class Register {
 
   @Nullable Registration find(String device) {
     return signed.get(device);
+  }
+
+  /** For how long this run has held that device's present registration. */
+  long heldUs(String device) {
+    return station.nowUs() - arrivedUs.getOrDefault(device, station.nowUs());
   }
 
   Collection<Registration> registrations() {

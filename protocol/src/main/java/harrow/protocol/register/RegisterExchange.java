@@ -68,6 +68,7 @@ public final class RegisterExchange {
   private final SharedViews shared = new SharedViews();
 
   private final Unfinished unfinished;
+  private final CalmLeavers calmLeavers;
 
   // The view that was installed last, and what its clients have been told of who is missing.
   private Roster announced = Roster.EMPTY;
@@ -88,12 +89,14 @@ public final class RegisterExchange {
     corroboration = new Corroboration(station, register, registrar.pacer);
     disputes = registrar.disputes(group);
     unfinished = registrar.unfinished(group);
+    calmLeavers = new CalmLeavers(register);
     register.listen(this::onChanged);
   }
 
   private void onChanged(String device) {
     restsUntilUs = LONG_AGO;
     neighbours.values().forEach(each -> each.owe(device));
+    calmLeavers.onRegistered(device);
     if (versionSeen == register.version() - 1
         && register.find(device) instanceof Registration latest
         && latest.isJoin()
@@ -185,6 +188,11 @@ public final class RegisterExchange {
   /** Returns whether those who are absent may have changed. */
   public boolean poll(boolean isCalm) {
     boolean changed = exchangeIfDue(isCalm);
+    // During a change of view, a leave may run ahead of the view that its device was last in.
+    List<String> unheard = isCalm ? calmLeavers.takeUnheard() : List.of();
+    if (!unheard.isEmpty()) {
+      station.effects.emit(new Event.Unheard(register.group, unheard));
+    }
     if (announced.size() > 0 && announced.equals(roster) && mayDifferFromTold()) {
       versionTold = register.version();
       Status.Absence latest = absenceFrom(roster);
@@ -203,7 +211,8 @@ public final class RegisterExchange {
   }
 
   /** Who is missing from the view that is being announced. Corrections follow as events. */
-  public Status.Absence onInstalled(String view, Roster installed, List<Member> joiners) {
+  public Status.Absence onInstalled(String view, Roster installed, List<Member> joiners, List<Member> left) {
+    calmLeavers.onInstalled(installed, left);
     register.joinTimes.onInstalled(installed, joiners, own.belongs());
     announced = installed;
     announcedView = view;

@@ -6,7 +6,6 @@ import static java.util.function.BinaryOperator.maxBy;
 
 import harrow.crypto.Credential;
 import harrow.crypto.Revocation;
-import harrow.protocol.api.Memory;
 import harrow.protocol.frame.DeviceFrame.Challenge;
 import harrow.protocol.frame.DeviceFrame.Noted;
 import harrow.protocol.frame.DeviceFrame.Resign;
@@ -38,7 +37,7 @@ public final class Registrar implements Service {
   private static final String SIGNED = "signed";
   private static final String SIGHTED = "sighted";
   private static final String OWED = "owed";
-  private static final String ENDED = Memory.ENDS;
+  private static final String ENDED = "ended";
   private static final String UNFINISHED = "unfinished";
   private static final String DOUBTS = "doubts";
   private static final String SINCE = "since";
@@ -66,7 +65,7 @@ public final class Registrar implements Service {
       register = new Register(station, group);
       disputes = new Disputes(station, links, register);
       crossCheck = new CrossCheck(station, links, Registrar.this, register);
-      own = new OwnRegistration(station, register);
+      own = new OwnRegistration(station, register, last);
       unfinished = new Unfinished(register);
     }
   }
@@ -110,7 +109,6 @@ public final class Registrar implements Service {
         byGroup.computeIfAbsent(group, this::restored);
       }
     }
-    tables.remove(Memory.COPIED);
   }
 
   /** Another authority's groups may have the same names, and the node may go back to it. */
@@ -137,10 +135,6 @@ public final class Registrar implements Service {
         record -> kept.register.joinTimes.restore(record, kept.register::belongs, uptimes));
     restore(table(ENDED, group), kept.last::restore);
     restore(table(OWED, group), kept.own::restore);
-    if (tables.containsKey(Memory.COPIED)) {
-      kept.last.forgetEnd();
-      kept.own.onCopied();
-    }
     kept.own.onRestored();
     restore(table(UNFINISHED, group), kept.unfinished::restoreCounts);
     tables.remove(table(UNFINISHED, group));
@@ -240,7 +234,7 @@ public final class Registrar implements Service {
     if (frame instanceof Resign resign) {
       onResign(from, resign);
     } else if (frame instanceof Noted noted && byGroup.get(noted.group()) instanceof Kept kept) {
-      kept.own.onNoted(from, new Registration(noted.registration()));
+      kept.own.onNoted(from, new Registration(noted.registration()), noted.heldMs() * Agenda.MS);
     } else if (frame instanceof Challenge challenge) {
       onChallenge(from, challenge);
     } else if (frame instanceof StillGone gone && byGroup.get(gone.group()) instanceof Kept kept) {
@@ -265,7 +259,7 @@ public final class Registrar implements Service {
       if (kept.register.hasMembership()
           && kept.register.find(from.name()) instanceof Registration held
           && !from.isFlooded()) {
-        new Noted(resign.group(), held.encoded()).sendTo(from);
+        new Noted(resign.group(), held.encoded(), kept.register.heldUs(from.name()) / Agenda.MS).sendTo(from);
         kept.disputes.challenge(from);
       }
     }

@@ -24,7 +24,7 @@ public final class Registration {
   private static final String LABEL = "harrow registration";
   private static final int SIGNATURE_BYTES = 64;
 
-  /** No device signs it, and a build that knows no lapses takes it for old news. */
+  /** The serial number of a lapse. No device signs it. */
   private static final int LAPSE = 0;
 
   /** The fingerprint settles a tie, as between two that a device signed before and after a wipe. */
@@ -36,6 +36,8 @@ public final class Registration {
   private final byte[] encoded;
   private final CredentialName credential;
   private final int serial;
+  private final long run;
+  private final int lastJoin;
   private final long fingerprint;
 
   /** Keeps the array. Throws {@link harrow.protocol.wire.MalformedException}. */
@@ -46,13 +48,21 @@ public final class Registration {
     credential =
         new CredentialName(device, in.upTo(Integer.MAX_VALUE), in.fixed(Credential.SHORT_ID_BYTES));
     serial = in.upTo(Member.MAX_SERIAL);
-    require(in.remaining() == (isJoin() ? 0 : Long.BYTES) + SIGNATURE_BYTES, "not a registration");
+    run = isJoin() ? 0 : in.id();
+    lastJoin = !isJoin() && in.remaining() > SIGNATURE_BYTES ? in.upTo(Integer.MAX_VALUE) : 0;
+    require(in.remaining() == SIGNATURE_BYTES, "not a registration");
     fingerprint = new Reader(Hash.of(LABEL, fields())).id();
   }
 
   /** A leave also names the run that signs it. */
   public static Registration sign(
       Identity device, String group, Contact contact, int serial, long run) {
+    return sign(device, group, contact, serial, run, 0);
+  }
+
+  /** A leave also numbers that run's last join that led to a view, unless that is 0 (V25). */
+  static Registration sign(
+      Identity device, String group, Contact contact, int serial, long run, int lastJoin) {
     Credential credential = device.credential();
     Writer out = new Writer(128);
     contact.write(out);
@@ -61,6 +71,9 @@ public final class Registration {
         .number(serial);
     if (!isJoin(serial)) {
       out.id(run);
+      if (lastJoin > 0) {
+        out.number(lastJoin);
+      }
     }
     return new Registration(out.raw(device.sign(LABEL, statement(group, out.toBytes()))).toBytes());
   }
@@ -130,9 +143,13 @@ public final class Registration {
     return serial % 2 == 1;
   }
 
-  boolean isLeaveBy(long run) {
-    int at = encoded.length - SIGNATURE_BYTES - Long.BYTES;
-    return !isJoin() && new Reader(encoded, at, Long.BYTES).id() == run;
+  boolean isLeaveBy(long signer) {
+    return !isJoin() && run == signer;
+  }
+
+  /** Whether it is a leave from the run of that membership, which had no view in a later one. */
+  boolean showsNoViewAfter(Incarnation membership) {
+    return isLeaveBy(membership.run()) && lastJoin <= membership.join();
   }
 
   /** Where the device was when it signed, so that members that never met it can look for it. */

@@ -24,6 +24,10 @@ public final class Incarnation {
     return run;
   }
 
+  public int join() {
+    return join;
+  }
+
   /** What clients see. It is a hash, so that no other run can pick a join that gives the same. */
   public long id() {
     return id;

@@ -54,6 +54,7 @@ final class Narrator {
     return switch (event) {
       case Event.View view -> tellView(view) + ", moved with " + members(view.movedWith());
       case Event.Missing missing -> "misses " + missing.absence().missing();
+      case Event.Unheard unheard -> "may have missed " + unheard.devices();
       case Event.Rekeying _ -> "rekeying";
       case Event.Message message ->
           "%s #%d from %s \"%s\""

@@ -151,7 +151,7 @@ final class Forgeries {
             new DeviceFrame.Challenge(GROUP, 1),
             new DeviceFrame.StillGone(GROUP, 1),
             new DeviceFrame.Widened(new byte[150]),
-            new DeviceFrame.Noted(GROUP, new byte[100]),
+            new DeviceFrame.Noted(GROUP, new byte[100], 0),
             new Vouch(GROUP, attempt, List.of(new Voucher(1, new byte[150], new byte[64]))),
             new RegisterFrame.Digest(GROUP, true, 9, new byte[16]),
             new RegisterFrame.Summary(GROUP, new byte[36]),

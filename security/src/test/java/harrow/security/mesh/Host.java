@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import harrow.crypto.Identity;
 import harrow.crypto.RunKey;
 import harrow.protocol.Engine;
+import harrow.protocol.api.Boot;
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Memory;
@@ -34,6 +35,8 @@ public final class Host extends Node {
   private final List<String> spoilers = new ArrayList<>();
   private final List<List<String>> accused = new ArrayList<>();
   private final List<String> twins = new ArrayList<>();
+  private final List<String> overruled = new ArrayList<>();
+  private long boots = 1;
   private long lastToken;
 
   Host(Mesh mesh, Engine.Settings settings) {
@@ -47,8 +50,14 @@ public final class Host extends Node {
     disk = from;
     freeze(false);
     groups.clear();
-    boot(settings, mesh.entropy);
+    boot(settings.during(new Boot(boots, 0)), mesh.entropy);
     return this;
+  }
+
+  /** Restarts its machine too, so that no clock tells how long it was off. */
+  public Host reboot(Memory from) {
+    boots++;
+    return restart(from);
   }
 
   public Host join(String group) {
@@ -180,6 +189,16 @@ public final class Host extends Node {
   @Override
   public void spoiler(String group, String device) {
     spoilers.add(device);
+  }
+
+  /** The groups in which its log would have said that a request must be repeated. */
+  public List<String> overruled() {
+    return overruled;
+  }
+
+  @Override
+  public void overruled(String group, boolean wasJoin) {
+    overruled.add(group);
   }
 
   @Override

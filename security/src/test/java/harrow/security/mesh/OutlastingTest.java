@@ -12,11 +12,9 @@ import harrow.protocol.api.Status;
 import harrow.protocol.frame.RegisterFrame.Updates;
 import harrow.protocol.register.Registration;
 import harrow.protocol.session.Dials;
-import harrow.testing.OpenBug;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -233,36 +231,26 @@ class OutlastingTest {
   }
 
   @Test
-  @OpenBug(id = "B791", failsWith = "after its leave")
   void soDoesOneFromADiskThatHasLostALeaveAndAJoin() {
     assertLeaveOutlastsAStaleNote(false);
   }
 
   @Test
-  @OpenBug(id = "B791", failsWith = "after its last join")
-  void aDiskThatIsPutBackDoesNotRepeatTheFirstOfTwoLeaves() {
-    assertFirstOfTwoLeavesIsNotRepeated(snapshot -> snapshot);
-  }
-
-  @Test
-  void norDoesOneThatIsKnownForACopy() {
-    assertFirstOfTwoLeavesIsNotRepeated(Backups::copyOf);
-  }
-
-  @Test
-  void aCopyStillSpreadsALeaveThatNoJoinHasFollowed() {
+  void aLeaveThatNoJoinHasFollowedSpreadsAfterAReboot() {
     Host dan = arrive("dan", "far");
     mesh.split(List.of(dan));
     dan.resign(GROUP);
     mesh.runFor(6 * SECOND);
-    dan.restart(Backups.copyOf(dan.disk()));
+    dan.reboot(dan.disk());
     mesh.heal();
     mesh.runFor(30 * SECOND);
 
     assertThat(absenceAt(first).missing()).isEmpty();
   }
 
-  private void assertFirstOfTwoLeavesIsNotRepeated(UnaryOperator<Memory> putBack) {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDiskThatIsPutBackDoesNotRepeatTheFirstOfTwoLeaves(boolean reboots) {
     Host dan = arrive("dan", "far");
     List<Memory> backups = new ArrayList<>();
     for (int turn = 0; turn < 2; turn++) {
@@ -272,10 +260,73 @@ class OutlastingTest {
       dan.join(GROUP);
       settle();
     }
-    hosts.remove(dan.restart(putBack.apply(backups.getFirst())));
+    hosts.remove(reboots ? dan.reboot(backups.getFirst()) : dan.restart(backups.getFirst()));
     mesh.runFor(30 * SECOND);
 
     assertThat(absenceAt(first).missing()).as("after its last join").containsExactly("dan");
+    assertThat(dan.overruled()).containsExactly(GROUP);
+  }
+
+  /** The disk would look the same if it were a snapshot from before that join. */
+  @Test
+  void aLeaveThatARebootHasLeftUndatedGivesWayAndSaysSo() {
+    Host dan = leaveUnheardFromAnEmptiedDisk();
+    dan.reboot(dan.disk());
+    mesh.heal();
+    mesh.runFor(30 * SECOND);
+    assertThat(absenceAt(first).missing()).containsExactly("dan");
+    assertThat(dan.engine().belongs(GROUP)).isTrue();
+    assertThat(dan.overruled()).containsExactly(GROUP);
+
+    dan.resign(GROUP);
+    mesh.runFor(10 * SECOND);
+    assertThat(absenceAt(first).missing()).isEmpty();
+  }
+
+  /** The join that the members hold is older than the leave, but has been confirmed since. */
+  @Test
+  void aLeaveThatNobodyHeardIsNotRepeatedOverAJoinThatFollowedIt() {
+    Host dan = leaveUnheardFromAnEmptiedDisk();
+    Memory snapshot = dan.disk();
+    hosts.add(dan.join(GROUP));
+    mesh.heal();
+    settle();
+    hosts.remove(dan.restart(snapshot));
+    mesh.runFor(30 * SECOND);
+
+    assertThat(absenceAt(first).missing()).containsExactly("dan");
+  }
+
+  @Test
+  void aJoinThatNobodyHeardIsNotRepeatedOverALeaveThatFollowedIt() {
+    Host dan = mesh.start(mesh.enrol("dan", GROUP), "far", List.of(first.address()));
+    mesh.split(List.of(dan));
+    mesh.awaitView(30 * SECOND, List.of(dan.join(GROUP)));
+    Memory snapshot = dan.disk();
+    mesh.heal();
+    dan.resign(GROUP);
+    mesh.runFor(30 * SECOND);
+    dan.restart(snapshot);
+    mesh.runFor(30 * SECOND);
+
+    assertThat(absenceAt(first).missing()).isEmpty();
+    assertThat(dan.overruled()).containsExactly(GROUP);
+  }
+
+  /** The members hold a join whose number is beyond that of the leave. */
+  private Host leaveUnheardFromAnEmptiedDisk() {
+    Host dan = arrive("dan", "far");
+    for (int turn = 0; turn < 2; turn++) {
+      dan.resign(GROUP);
+      mesh.runFor(6 * SECOND);
+      dan.join(GROUP);
+      settle();
+    }
+    hosts.remove(dan);
+    mesh.split(List.of(dan));
+    dan.restart(Memory.EMPTY).resign(GROUP);
+    settle();
+    return dan;
   }
 
   private void assertLeaveOutlastsAStaleNote(boolean isEmptied) {
@@ -303,7 +354,6 @@ class OutlastingTest {
     assertThat(absenceAt(first).missing()).as("after its leave").isEmpty();
   }
 
-  /** Its later joins keep the mark of that leave, whatever addresses they are signed for. */
   @Test
   void norDoesAnEmptiedOneThatIsPutBackAfterItsLeaveWasNoted() {
     Host dan = arrive("dan", "far");
