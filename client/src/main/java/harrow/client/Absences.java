@@ -42,7 +42,7 @@ final class Absences {
 
   private void correct(Session session, Absence told, Status.Group now) {
     Absence latest =
-        new Absence(now.group(), now.view(), now.missing(), now.missingComplete(), now.passing());
+        new Absence(now.group(), now.view(), now.missing(), now.missingComplete(), now.passing(), now.unconfirmed());
     if (!latest.equals(told)) {
       tell(latest);
     }

@@ -459,6 +459,15 @@ class ClientTest extends PlayedNode {
   }
 
   @Test
+  void theUnconfirmedAreToldWithTheMissing() throws Exception {
+    BlockingQueue<Absence> told = new LinkedBlockingQueue<>();
+    client.onAbsence(told::add);
+    say("{'event':'missing','group':'g','view':'w','missing':['b','c'],'unconfirmed':['c']}");
+
+    assertThat(told.take().unconfirmed()).containsExactly("c");
+  }
+
+  @Test
   void whoIsMissingIsToldBeforeEachViewAndWhenItChanges() throws Exception {
     BlockingQueue<Object> told = new LinkedBlockingQueue<>();
     client.onAbsence(told::add);

@@ -84,8 +84,10 @@ public final class Words {
       String who = missing.isEmpty() ? "" : "; missing " + list(missing);
       return Ink.WARN.on("stable, but you are alone: no one else heard it" + who);
     } else if (stable && missing.isEmpty()) {
+      // In a view of two, only the other member's word says that nobody else belongs.
+      String members = reached.size() == 2 ? " members known here" : " members";
       return complete
-          ? Ink.GOOD.on("stable: reached all " + reached.size() + " members")
+          ? Ink.GOOD.on("stable: reached all " + reached.size() + members)
           : Ink.WARN.on("stable: reached " + reached.size() + " members; others may be missing");
     }
     return Ink.WARN.on(

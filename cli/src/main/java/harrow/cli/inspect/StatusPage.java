@@ -106,6 +106,9 @@ record StatusPage(Status status, boolean all) {
       if (!group.missing().isEmpty()) {
         rows.add(note(Ink.BAD.on("missing: " + names(group.missing()))));
       }
+      if (!group.unconfirmed().isEmpty()) {
+        rows.add(note(Ink.WARN.on("unconfirmed, and only said to belong: " + names(group.unconfirmed()))));
+      }
       if (!group.missingComplete()) {
         rows.add(
             note(Ink.WARN.on("others may be missing: the members have yet to say who belongs")));

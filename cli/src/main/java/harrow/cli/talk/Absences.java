@@ -1,5 +1,6 @@
 package harrow.cli.talk;
 
+import harrow.cli.front.Words;
 import harrow.client.Absence;
 import harrow.client.Outcome;
 import java.util.HashMap;
@@ -33,8 +34,24 @@ final class Absences {
 
   /** The names that were in no position to get a message. */
   List<String> away(String group, Outcome outcome) {
-    return (outcome instanceof Outcome.Confirmed sent ? from(group, sent.view()) : latest(group))
-        .missing();
+    return of(group, outcome).missing();
+  }
+
+  /** Those of {@link #away} that belong only on another member's word. */
+  List<String> unconfirmed(String group, Outcome outcome) {
+    return of(group, outcome).unconfirmed();
+  }
+
+  /** What to add to the words for an outcome, if they name any such. */
+  String caveat(String group, Outcome outcome) {
+    List<String> names = unconfirmed(group, outcome);
+    return names.isEmpty() || !(outcome instanceof Outcome.Confirmed)
+        ? ""
+        : " (unconfirmed that " + Words.list(names) + " joined)";
+  }
+
+  private Absence of(String group, Outcome outcome) {
+    return outcome instanceof Outcome.Confirmed sent ? from(group, sent.view()) : latest(group);
   }
 
   /** Whether {@link #away} leaves nobody out. A lone node cannot know. */

@@ -395,6 +395,7 @@ public final class PubCommand implements Callable<Integer> {
       }
       away.forEach(result.putArray("away")::add);
       result.put("away_complete", complete);
+      absences.unconfirmed(group, outcome).forEach(result.putArray("away_unconfirmed")::add);
       printer.line(line == 0 ? result : result.put("line", line));
       return;
     }
@@ -407,8 +408,8 @@ public final class PubCommand implements Callable<Integer> {
     }
     String text =
         id == null
-            ? Words.outcome(outcome, away, complete)
-            : KeptWords.outcome(outcome, away)
+            ? Words.outcome(outcome, away, complete) + absences.caveat(group, outcome)
+            : KeptWords.outcome(outcome, away) + absences.caveat(group, outcome)
                 + (file == null ? "" : "; the file itself follows")
                 + "; id "
                 + id;

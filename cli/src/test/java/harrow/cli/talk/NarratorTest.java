@@ -76,6 +76,20 @@ class NarratorTest {
     assertThat(said(outcome)).isEqualTo("stable: reached 2 members; others may be missing");
   }
 
+  @Test
+  void whatRestsOnOneMembersWordIsSaidToDoSo() {
+    complete = true;
+    view("a/1", "b/1");
+    Outcome outcome =
+        new Outcome.Stable("v1", 1, List.of(Member.parse("a/1"), Member.parse("b/1")));
+    assertThat(said(outcome)).isEqualTo("stable: reached all 2 members known here");
+
+    narrator.absences.note(
+        new Absence("g", "v1", List.of("c", "d"), true, List.of(), List.of("d")));
+    assertThat(said(outcome) + narrator.absences.caveat("g", outcome))
+        .isEqualTo("stable: reached 2 of 4 members; missing c and d (unconfirmed that d joined)");
+  }
+
   private String said(Outcome outcome) {
     boolean all = narrator.absences.knowsAllAway("g", outcome);
     return Words.outcome(outcome, narrator.absences.away("g", outcome), all);

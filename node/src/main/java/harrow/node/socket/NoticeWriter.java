@@ -160,6 +160,7 @@ public final class NoticeWriter {
   private void absence(Status.Absence absence) throws IOException {
     strings("missing", absence.missing());
     json.writeBooleanField("missing_complete", absence.complete());
+    strings("unconfirmed", absence.unconfirmed());
     strings("passing", absence.passing());
   }
 

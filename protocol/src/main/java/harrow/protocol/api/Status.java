@@ -67,11 +67,16 @@ public record Status(
    * How a view differs from those who belong to its group (G6).
    *
    * @param missing the devices that belong, and are not in the view
-   * @param complete whether no member of the view knows of any more
+   * @param complete whether the members of the view say that they know of no more
    * @param passing the devices that are in the view, and do not belong
+   * @param unconfirmed those of the missing that belong only on another member's word
    */
-  public record Absence(List<String> missing, boolean complete, List<String> passing) {
+  public record Absence(List<String> missing, boolean complete, List<String> passing, List<String> unconfirmed) {
     public static final Absence UNKNOWN = new Absence(List.of(), false, List.of());
+
+    public Absence(List<String> missing, boolean complete, List<String> passing) {
+      this(missing, complete, passing, List.of());
+    }
   }
 
   /**

@@ -515,7 +515,7 @@ final class Seat implements Surroundings {
             && tree.isSure()
             && alarms.named().isEmpty()
             && tree.children().stream().noneMatch(child -> child.link.isSuspect());
-    return new Status.Absence(ofView.missing(), ofView.complete() && isInTouch, ofView.passing());
+    return new Status.Absence(ofView.missing(), ofView.complete() && isInTouch, ofView.passing(), ofView.unconfirmed());
   }
 
   @Nullable Bottleneck bottleneck() {

@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  * can make every cell from its own names, which Gaussian elimination decides.
  *
  * @param serials the sum of their serial numbers
- * @param cells empty if an earlier build gave only the count
+ * @param cells empty if only the count is known
  */
 record Census(int count, long serials, List<Long> cells) {
   /** A cell has 64 bits, so even among three times as many a chance match is one in 65,000. */

@@ -379,7 +379,7 @@ public final class RegisterExchange {
             .filter(each -> !Registration.isJoin(each.serial()) && !register.belongs(each.name()))
             .map(Member::name)
             .toList();
-    return new Status.Absence(now.names(), isComplete(now, view), passing);
+    return new Status.Absence(now.names(), isComplete(now, view), passing, now.unsigned().stream().sorted().toList());
   }
 
   /**

@@ -39,8 +39,8 @@ final class SightingExchange {
   /** Whether the neighbour can know of some absent device only by these frames. */
   private boolean reliesOnThem;
 
-  /** A build that skips these frames never shows it, and is never told that this node is done. */
-  private boolean takesThem;
+  /** Until the neighbour has answered it is sent a census, since it may lack their credentials. */
+  private boolean hasAnswered;
 
   private boolean isStale;
   private boolean hasSpoken;
@@ -84,7 +84,7 @@ final class SightingExchange {
   }
 
   void receive(Sightings frame) {
-    takesThem = true;
+    hasAnswered = true;
     mustAnswer |= !hasSpoken && !frame.sightings().isEmpty();
     countHeard = frame.belonging();
     int most = registrar.mostWaiting();
@@ -141,7 +141,7 @@ final class SightingExchange {
   }
 
   boolean hasGivenAll() {
-    return owed.isEmpty() && (takesThem || !reliesOnThem);
+    return owed.isEmpty() && (hasAnswered || !reliesOnThem);
   }
 
   boolean hasWork() {

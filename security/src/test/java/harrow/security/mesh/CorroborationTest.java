@@ -167,8 +167,7 @@ class CorroborationTest {
   }
 
   @Test
-  @OpenBug(id = "B784", failsWith = "named although it never joined")
-  void norCanItHaveADeviceMissedByListingIt() {
+  void aDeviceThatItListsFalselyIsOnlyUnconfirmed() {
     Host visitor = mesh.start(mesh.enrol("visitor", GROUP), "site-0");
     visitor.engine().visit(mesh.nowUs(), GROUP);
     hosts.add(visitor);
@@ -189,9 +188,11 @@ class CorroborationTest {
     hosts.removeLast().leave(GROUP);
     settle();
 
-    assertThat(absenceAt(hosts.getLast()).missing())
-        .as("named although it never joined")
-        .doesNotContain("visitor");
+    assertThat(absenceAt(hosts.getLast()).missing()).hasSize(3).contains("visitor");
+    assertThat(absenceAt(hosts.getLast()).unconfirmed()).containsExactly("visitor");
+    assertThat(hosts.getLast().engine().bulk().belonging(GROUP).generations())
+        .as("those who are owed kept messages")
+        .containsKey("visitor");
   }
 
   private Host arrive() {

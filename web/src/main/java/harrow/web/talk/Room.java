@@ -188,7 +188,7 @@ final class Room {
                 && told.missing().equals(status.missing())
                 && told.complete());
     Absence absence =
-        new Absence(group, status.view(), status.missing(), complete, status.passing());
+        new Absence(group, status.view(), status.missing(), complete, status.passing(), status.unconfirmed());
     if (!presence.learn(absence)) {
       return;
     }
