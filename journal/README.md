@@ -13,6 +13,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [Who sent it](who-sent-it.md)
 - [Telling a receiver of gaps, and what `pub`'s status means](gaps.md)
 - [One store for values and wills](store.md)
+- [Every start may be a restore](every-start-a-restore.md)
 - [Kept messages](kept-messages.md)
 - [Six wrong answers, and the bars of kept messages](kept-truths.md)
 - [The four bars of kept messages and relays](kept-bars.md)
@@ -209,16 +210,11 @@ The reports of the large runs are in [results/](results).
 - [B545](bugs/B545-starved-root.md): a starved root keeps its group behind
 - [B666](bugs/B666-node-stops-before-its-consumer.md): A busy consumer that outlives its node repeats what it handles meanwhile
 - [B700](bugs/B700-mqtt-client-that-does-not-wait.md): the bridge refuses a client that publishes and closes at once
-- [B705](bugs/B705-talk-apart-on-a-full-disk.md): devices that talked apart on full disks come back without a gap
 - [B734](bugs/B734-signed-again-loses-its-place.md): a message that is signed again loses its place and its receipts
-- [B740](bugs/B740-restored-disk-fires-a-will.md): a restored disk fired a discarded will
 - [B748](bugs/B748-author-past-its-share.md): an author past twice its share overflows newcomers
 - [B780](bugs/B780-kept-message-leaves-a-device-out.md): a kept message leaves out a device that first joined on the other side
 - [B783](bugs/B783-one-members-word.md): in a view of two, a list is complete on one member's word (no fix exists)
-- [B784](bugs/B784-false-listing.md): a device that a stolen member has listed is named as missing
 - [B785](bugs/B785-one-name-for-two-nodes.md): `netcheck` does not miss the second node of one name (no fix exists)
-- [B786](bugs/B786-earlier-build-waits-for-a-visitor.md): a node of an earlier build waits for a visitor's receipt
-- [B791](bugs/B791-old-disk-two-turns-behind.md): an old disk cannot order its leave against a join that followed another leave
 - [B813](bugs/B813-liar-confirms-a-leave.md): a lying member can have a leave confirmed
 - [B815](bugs/B815-short-wait-does-not-age.md): a short wait in the network does not age a message
 - [B816](bugs/B816-no-pass-shows-grants.md): a device without a pass shows its groups to a relay
@@ -241,7 +237,6 @@ The reports of the large runs are in [results/](results).
 - [B1112](bugs/B1112-a-pipe-swallows-kept-messages.md): a stopped pipeline lost the kept messages in its pipe
 - [B1124](bugs/B1124-upgraded-authority-forgets-a-loss.md): an upgraded authority forgot a loss
 - [B1201](bugs/B1201-stop-at-a-slow-disk.md): a stop leaves a request at a slow disk unanswered
-- [B1231](bugs/B1231-talk-apart-and-resign.md): no gap comes for a device that talks apart and then resigns
 - [B1260](bugs/B1260-authority-opens-every-store.md): the authority's key opened the store of a key that never left its device
 - [B1261](bugs/B1261-lower-generation-is-deaf.md): a device under a lower generation gets no kept messages
 - [B1262](bugs/B1262-relay-revoked-with-a-device.md): a revocation did not cross a relay that was revoked with it
@@ -656,12 +651,14 @@ Their pages were written while they were open.
 - [B702](bugs/B702-unvetted-attachment.md): a tampered device can attach unvetted just after another was admitted
 - [B703](bugs/B703-late-stop-on-a-slow-disk.md): SIGTERM takes over 5 s on a slow disk
 - [B704](bugs/B704-quick-reconnection-gets-no-gap.md): a quick reconnection without a position gets no gap
+- [B705](bugs/B705-talk-apart-on-a-full-disk.md): devices that talked apart on full disks come back without a gap
 - [B706](bugs/B706-second-tab-erases-a-draft.md): typing in a second tab erased the lasting copy of the first tab's draft
 - [B707](bugs/B707-read-lines-count-again.md): read lines of a resumed group count as unread
 - [B730](bugs/B730-older-value-past-a-revoked-one.md): an older value returns past one that a revoked device overwrote
 - [B731](bugs/B731-outsider-gets-go-after-cancel.md): a device outside the view gets a message after its replacement
 - [B732](bugs/B732-emptied-outsider-fetches-nothing.md): a device with an emptied disk and no client fetches nothing
 - [B733](bugs/B733-outsider-stays-full.md): a device outside the view goes on calling its disk full
+- [B740](bugs/B740-restored-disk-fires-a-will.md): a restored disk fired a discarded will
 - [B741](bugs/B741-order-given-up-too-soon.md): an author's order was given up too soon
 - [B742](bugs/B742-outsider-has-no-order.md): a follower outside the view stalled, or lost the order
 - [B743](bugs/B743-tombstone-of-another-block.md): a replaced message returned after a reissue
@@ -673,10 +670,13 @@ Their pages were written while they were open.
 - [B750](bugs/B750-refused-claim-fires.md): a refused claim fired its will
 - [B781](bugs/B781-reissued-device-is-never-missed.md): a device that outlasts its deputy is never missed
 - [B782](bugs/B782-join-that-nobody-saw.md): a join that no member saw never spreads
+- [B784](bugs/B784-false-listing.md): a device that a stolen member has listed is named as missing
+- [B786](bugs/B786-earlier-build-waits-for-a-visitor.md): a node of an earlier build waits for a visitor's receipt
 - [B787](bugs/B787-two-ways-for-a-client-to-fail.md): `pub` of many lines dies, and a join of a huge name hangs
 - [B788](bugs/B788-netcheck-waits-for-a-redial.md): `netcheck` says "no answer" of a member that has moved and can be reached
 - [B789](bugs/B789-device-that-left-stores-values.md): a device that has left goes back by itself, and stores later values
 - [B790](bugs/B790-ways-round-the-addenda.md): six faults in the fixes of B780 and B782
+- [B791](bugs/B791-old-disk-two-turns-behind.md): an old disk cannot order its leave against a join that followed another leave
 - [B810](bugs/B810-second-appoint-ignores-its-arguments.md): after a kill, `ca appoint` ignored its arguments, and `ca issue` left half a device
 - [B811](bugs/B811-high-generation-stops-the-leap.md): one high `--generation` made later restores revoke too little
 - [B812](bugs/B812-no-asking-over-tcp.md): where UDP is blocked, a node did not ask its relay for revocations
@@ -781,6 +781,7 @@ Their pages were written while they were open.
 - [B1123](bugs/B1123-sub-ends-with-its-first-join.md): `sub` ended if its node stopped during a first join
 - [B1200](bugs/B1200-overtaken-a-second-time.md): a message that had been given up was overtaken again beside its author
 - [B1230](bugs/B1230-gap-just-before-an-addendum.md): a gap came just before an addendum, and "cancel" before "go"
+- [B1231](bugs/B1231-talk-apart-and-resign.md): no gap comes for a device that talks apart and then resigns
 - [B1232](bugs/B1232-backup-vouches-for-silence.md): a device came back from a backup without a gap
 - [B1350](bugs/B1350-a-copy-undoes-a-later-order.md): after a lost PUBACK, a subscriber heard "go, cancel, go"
 - [B1351](bugs/B1351-revoked-author-unmarked.md): `get` and a piped `sub` did not mark a revoked author

@@ -1,4 +1,6 @@
-# B1231: no gap comes for a device that talks apart and then resigns (open)
+# B1231: no gap comes for a device that talks apart and then resigns
+
+**Closed since.** With version 8 of the wire a leave names its last join that led to a view (V25). See [Every start may be a restore](../every-start-a-restore.md). The tests are `TalkApartTest.orOnceHeHasResigned` and `UnheardTest.aDeviceThatSpokeApartCannotResignUnnoticed`. The rest was written while it was open.
 
 **Found by** a model that reread [what a record can ask](../what-a-record-can-ask.md).
 

@@ -1,4 +1,6 @@
-# B705: devices that talked apart on full disks come back without a gap (open for a read-only disk that is mended before the next start)
+# B705: devices that talked apart on full disks come back without a gap
+
+**Closed since.** No end outlasts a run, so nothing is torn any more. See [Every start may be a restore](../every-start-a-restore.md). `UnheardTest.norDoesOneWhoseDiskTookNoWritesMeanwhile` passes. The rest was written while it was open.
 
 **How it showed.** Two devices left, talked apart while their disks took no writes, restarted and joined. The listener got no gap.
 

@@ -1,5 +1,7 @@
 # B740: a restored disk fired a discarded will
 
+**Closed since.** A will from an earlier run now waits for a member whatever its file looks like, and the marks are gone. See [Every start may be a restore](../every-start-a-restore.md). The tests are `ClaimsTest.aSnapshotFiresNoWillThatWasDiscardedSince` and `UnheardWillTest.anEarlierRunsWillIsNotPutAloneButAtTheHeal`. The rest was written while it was open.
+
 **How it showed.** It did so if it met nobody in 10 s, or the claim had ended over a day before. A backup that was written in place could also move a replaced message past its replacement, which was then deleted everywhere.
 
 **Cause.** It could not tell a restore from a crash, and the group forgot the end of a claim. A message moved whenever a neighbour's clock was ahead.

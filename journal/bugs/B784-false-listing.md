@@ -1,4 +1,6 @@
-# B784: a device that a stolen member has listed is named as missing (open)
+# B784: a device that a stolen member has listed is named as missing
+
+**Closed since.** The node cannot know, and now says so: such a device is `unconfirmed` until its signed join comes. It stays among the missing, since programs take an empty, complete list to mean that all were reached. The test is `CorroborationTest.aDeviceThatItListsFalselyIsOnlyUnconfirmed`. The rest was written while it was open.
 
 **Found by** a model that read the documents.
 

@@ -1,4 +1,6 @@
-# B786: a node of an earlier build waits for a visitor's receipt (open)
+# B786: a node of an earlier build waits for a visitor's receipt
+
+**Closed since.** Version 8 of the wire talks to no earlier build, so none is given such a list. Its test has gone. The rest was written while it was open.
 
 **Found by** a tester of the fixes, a model.
 

@@ -1,4 +1,6 @@
-# B791: an old disk cannot order its leave against a join that followed another leave (open, but for a backup's leave)
+# B791: an old disk cannot order its leave against a join that followed another leave
+
+**Closed since.** An earlier run's request outbids only what a member has provably held for longer, and the tags are gone. See [Every start may be a restore](../every-start-a-restore.md). Both open cases pass in `OutlastingTest`. The rest was written while it was open.
 
 **Found by** the model that mended B492 and B695, by reading.
 

@@ -11,9 +11,15 @@ import java.util.List;
  * @param unconfirmed those of the missing that belong only on another member's word
  */
 public record Absence(
-    String group, String view, List<String> missing, boolean complete, List<String> passing, List<String> unconfirmed) {
+    String group,
+    String view,
+    List<String> missing,
+    boolean complete,
+    List<String> passing,
+    List<String> unconfirmed) {
   /** Of a view from which nobody is missing on another member's word alone. */
-  public Absence(String group, String view, List<String> missing, boolean complete, List<String> passing) {
+  public Absence(
+      String group, String view, List<String> missing, boolean complete, List<String> passing) {
     this(group, view, missing, complete, passing, List.of());
   }
 }

@@ -42,7 +42,13 @@ final class Absences {
 
   private void correct(Session session, Absence told, Status.Group now) {
     Absence latest =
-        new Absence(now.group(), now.view(), now.missing(), now.missingComplete(), now.passing(), now.unconfirmed());
+        new Absence(
+            now.group(),
+            now.view(),
+            now.missing(),
+            now.missingComplete(),
+            now.passing(),
+            now.unconfirmed());
     if (!latest.equals(told)) {
       tell(latest);
     }

@@ -69,8 +69,8 @@ public record Status(
    *
    * @param phase {@code joining}, {@code open}, {@code rekeying} or {@code leaving}
    * @param missing the devices that belong to the group, and are not in the view
-   * @param missingComplete whether the other members say that they have named all who belong.
-   *     Until then, more may be missing.
+   * @param missingComplete whether the other members say that they have named all who belong. Until
+   *     then, more may be missing.
    * @param passing the devices that are in the view, and do not belong to the group
    * @param heldBecause what is holding sends back, in words; empty if none is held
    * @param waitingFor names whose answer a rekey is waiting for
@@ -94,10 +94,40 @@ public record Status(
       List<String> waitingFor,
       List<String> unlisted,
       @Nullable Bottleneck bottleneck,
-      Map<String, String> addresses, List<String> unconfirmed) {
+      Map<String, String> addresses,
+      List<String> unconfirmed) {
     /** Of a group from which nobody is missing on another member's word alone. */
-    public Group(String group, String phase, String view, String keyId, List<Member> members, List<String> missing, boolean missingComplete, List<String> passing, int heldSends, String heldBecause, List<String> waitingFor, List<String> unlisted, @Nullable Bottleneck bottleneck, Map<String, String> addresses) {
-      this(group, phase, view, keyId, members, missing, missingComplete, passing, heldSends, heldBecause, waitingFor, unlisted, bottleneck, addresses, List.of());
+    public Group(
+        String group,
+        String phase,
+        String view,
+        String keyId,
+        List<Member> members,
+        List<String> missing,
+        boolean missingComplete,
+        List<String> passing,
+        int heldSends,
+        String heldBecause,
+        List<String> waitingFor,
+        List<String> unlisted,
+        @Nullable Bottleneck bottleneck,
+        Map<String, String> addresses) {
+      this(
+          group,
+          phase,
+          view,
+          keyId,
+          members,
+          missing,
+          missingComplete,
+          passing,
+          heldSends,
+          heldBecause,
+          waitingFor,
+          unlisted,
+          bottleneck,
+          addresses,
+          List.of());
     }
   }
 

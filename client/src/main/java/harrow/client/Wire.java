@@ -62,7 +62,8 @@ final class Wire {
         text(json, "view"),
         texts(json, "missing"),
         json.path("missing_complete").asBoolean(),
-        texts(json, "passing"), texts(json, "unconfirmed"));
+        texts(json, "passing"),
+        texts(json, "unconfirmed"));
   }
 
   static Event.Gap gap(JsonNode json) {
@@ -179,7 +180,8 @@ final class Wire {
         texts(json, "waiting_for"),
         texts(json, "unlisted"),
         json.has("bottleneck") ? bottleneck(json.get("bottleneck")) : null,
-        Collections.unmodifiableMap(addresses), texts(json, "unconfirmed"));
+        Collections.unmodifiableMap(addresses),
+        texts(json, "unconfirmed"));
   }
 
   private static Status.Bottleneck bottleneck(JsonNode json) {

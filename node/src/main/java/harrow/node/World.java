@@ -130,7 +130,9 @@ record World(
                 ? "this device's disk holds a join, and the group a leave that may be later. So"
                     + " it does not belong. If it should, join again."
                 : "this device's disk holds a leave, and the group a join that may be later. So"
-                    + (" it still belongs. If it should not, repeat `harrow leave " + group + "`.")));
+                    + (" it still belongs. If it should not, repeat `harrow leave "
+                        + group
+                        + "`.")));
   }
 
   /** Keeps the peers that a person named as well, since the next start may not name them. */

@@ -107,7 +107,10 @@ record StatusPage(Status status, boolean all) {
         rows.add(note(Ink.BAD.on("missing: " + names(group.missing()))));
       }
       if (!group.unconfirmed().isEmpty()) {
-        rows.add(note(Ink.WARN.on("unconfirmed, and only said to belong: " + names(group.unconfirmed()))));
+        rows.add(
+            note(
+                Ink.WARN.on(
+                    "unconfirmed, and only said to belong: " + names(group.unconfirmed()))));
       }
       if (!group.missingComplete()) {
         rows.add(

@@ -109,7 +109,9 @@ final class ChatRoom {
     allConfirmed &= outcome instanceof Outcome.Confirmed;
     redraw();
     boolean complete = narrator.absences.knowsAllAway(group, outcome);
-    String ending = Words.outcome(outcome, narrator.absences.away(group, outcome), complete) + narrator.absences.caveat(group, outcome);
+    String ending =
+        Words.outcome(outcome, narrator.absences.away(group, outcome), complete)
+            + narrator.absences.caveat(group, outcome);
     print(Ink.BOLD.on(name + ":") + " " + line.text + "  [" + ending + "]");
   }
 

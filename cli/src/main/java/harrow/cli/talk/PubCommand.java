@@ -409,7 +409,8 @@ public final class PubCommand implements Callable<Integer> {
     String text =
         id == null
             ? Words.outcome(outcome, away, complete) + absences.caveat(group, outcome)
-            : KeptWords.outcome(outcome, away) + absences.caveat(group, outcome)
+            : KeptWords.outcome(outcome, away)
+                + absences.caveat(group, outcome)
                 + (file == null ? "" : "; the file itself follows")
                 + "; id "
                 + id;

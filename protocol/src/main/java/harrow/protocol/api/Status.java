@@ -71,7 +71,8 @@ public record Status(
    * @param passing the devices that are in the view, and do not belong
    * @param unconfirmed those of the missing that belong only on another member's word
    */
-  public record Absence(List<String> missing, boolean complete, List<String> passing, List<String> unconfirmed) {
+  public record Absence(
+      List<String> missing, boolean complete, List<String> passing, List<String> unconfirmed) {
     public static final Absence UNKNOWN = new Absence(List.of(), false, List.of());
 
     public Absence(List<String> missing, boolean complete, List<String> passing) {

@@ -515,7 +515,8 @@ final class Seat implements Surroundings {
             && tree.isSure()
             && alarms.named().isEmpty()
             && tree.children().stream().noneMatch(child -> child.link.isSuspect());
-    return new Status.Absence(ofView.missing(), ofView.complete() && isInTouch, ofView.passing(), ofView.unconfirmed());
+    return new Status.Absence(
+        ofView.missing(), ofView.complete() && isInTouch, ofView.passing(), ofView.unconfirmed());
   }
 
   @Nullable Bottleneck bottleneck() {

@@ -80,10 +80,7 @@ final class Views {
   private final LastMembership before;
   private final Absences absences;
 
-  Views(
-      View.Context context,
-      LastMembership before,
-      Absences absences) {
+  Views(View.Context context, LastMembership before, Absences absences) {
     this.context = context;
     this.before = before;
     this.absences = absences;

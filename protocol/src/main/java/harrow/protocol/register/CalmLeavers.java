@@ -55,7 +55,8 @@ final class CalmLeavers {
         && register.find(device) instanceof Registration leave
         && !leave.isJoin()
         && !leave.isLapse()
-        && (leave.serial() > member.serial() || leave.credential().generation() > member.generation())
+        && (leave.serial() > member.serial()
+            || leave.credential().generation() > member.generation())
         && !leave.showsNoViewAfter(member.origin());
   }
 }

@@ -198,7 +198,13 @@ final class OwnRegistration {
       return;
     }
     Registration next =
-        Registration.sign(signer(), register.group, station.contact(), serial, station.runKey.id(), last.lastJoin());
+        Registration.sign(
+            signer(),
+            register.group,
+            station.contact(),
+            serial,
+            station.runKey.id(),
+            last.lastJoin());
     // A later credential of this name has the last word.
     if (!(register.find(next.device()) instanceof Registration latest
         && latest.isLaterThan(next))) {

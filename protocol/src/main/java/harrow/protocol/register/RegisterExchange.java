@@ -211,7 +211,8 @@ public final class RegisterExchange {
   }
 
   /** Who is missing from the view that is being announced. Corrections follow as events. */
-  public Status.Absence onInstalled(String view, Roster installed, List<Member> joiners, List<Member> left) {
+  public Status.Absence onInstalled(
+      String view, Roster installed, List<Member> joiners, List<Member> left) {
     calmLeavers.onInstalled(installed, left);
     register.joinTimes.onInstalled(installed, joiners, own.belongs());
     announced = installed;
@@ -379,7 +380,8 @@ public final class RegisterExchange {
             .filter(each -> !Registration.isJoin(each.serial()) && !register.belongs(each.name()))
             .map(Member::name)
             .toList();
-    return new Status.Absence(now.names(), isComplete(now, view), passing, now.unsigned().stream().sorted().toList());
+    return new Status.Absence(
+        now.names(), isComplete(now, view), passing, now.unsigned().stream().sorted().toList());
   }
 
   /**

@@ -259,7 +259,8 @@ public final class Registrar implements Service {
       if (kept.register.hasMembership()
           && kept.register.find(from.name()) instanceof Registration held
           && !from.isFlooded()) {
-        new Noted(resign.group(), held.encoded(), kept.register.heldUs(from.name()) / Agenda.MS).sendTo(from);
+        new Noted(resign.group(), held.encoded(), kept.register.heldUs(from.name()) / Agenda.MS)
+            .sendTo(from);
         kept.disputes.challenge(from);
       }
     }

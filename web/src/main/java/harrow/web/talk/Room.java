@@ -188,7 +188,13 @@ final class Room {
                 && told.missing().equals(status.missing())
                 && told.complete());
     Absence absence =
-        new Absence(group, status.view(), status.missing(), complete, status.passing(), status.unconfirmed());
+        new Absence(
+            group,
+            status.view(),
+            status.missing(),
+            complete,
+            status.passing(),
+            status.unconfirmed());
     if (!presence.learn(absence)) {
       return;
     }
