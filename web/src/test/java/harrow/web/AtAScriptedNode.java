@@ -1,8 +1,11 @@
 package harrow.web;
 
 import harrow.testing.Ports;
+import java.awt.image.BufferedImage;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import javax.imageio.ImageIO;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -57,5 +60,27 @@ abstract class AtAScriptedNode {
     startTheServer(Duration.ofHours(1));
     phone.shows("footer", "Lines are kept for 60 min.");
     phone.headline("All 3 devices in touch");
+  }
+
+  void choosePhoto() throws IOException {
+    Path photo = directory.resolve("photo.png");
+    ImageIO.write(new BufferedImage(64, 48, BufferedImage.TYPE_BYTE_GRAY), "png", photo.toFile());
+    phone.element("photo").sendKeys(photo.toString());
+  }
+
+  /** Makes the browser as slow to decode a photo as the test wants. */
+  static void holdPhotosBack() {
+    phone.run(
+        """
+        const decode = createImageBitmap;
+        const released = new Promise((resume) => (window.release = resume));
+        window.shrunk = false;
+        window.createImageBitmap = async (file) => {
+          const image = await decode(file);
+          await released;
+          setTimeout(() => (window.shrunk = true));
+          return image;
+        };
+        """);
   }
 }

@@ -131,26 +131,54 @@ final class Phone implements AutoCloseable {
 
   /** Two taps at one place, stamped 250 ms apart, with the page redrawn after each. */
   void doubleTap(String label) {
-    String centre =
-        """
-        const { x, y, width, height } = [...document.querySelectorAll("button")]
-          .findLast((each) => each.innerText === arguments[0]).getBoundingClientRect();
-        return [x + width / 2, y + height / 2];
-        """;
-    awaitDrawing();
-    List<?> at = (List<?>) run(centre, label);
-    double nowS = System.currentTimeMillis() / 1000.0;
-    for (double timeS : List.of(nowS - 0.25, nowS)) {
-      for (String type : List.of("mousePressed", "mouseReleased")) {
-        Map<String, Object> event = new HashMap<>(Map.of("x", at.get(0), "y", at.get(1)));
-        event.putAll(Map.of("type", type, "button", "left", "clickCount", 1, "timestamp", timeS));
-        browser.executeCdpCommand("Input.dispatchMouseEvent", event);
-      }
-      awaitDrawing();
-    }
+    tapTwice(placeOf(label, 0.5), placeOf(label, 0.5), 0.25);
   }
 
-  private void awaitDrawing() {
+  /** Returns the point at that share of a button's width. Its badges do not count as its label. */
+  List<?> placeOf(String label, double share) {
+    String point =
+        """
+        const { x, y, width, height } = [...document.querySelectorAll("button")]
+          .findLast((each) => each.firstChild?.textContent === arguments[0]).getBoundingClientRect();
+        return [x + width * arguments[1], y + height / 2];
+        """;
+    awaitDrawing();
+    return (List<?>) run(point, label, share);
+  }
+
+  void tapTwice(List<?> first, List<?> second, double apartS) {
+    double nowS = System.currentTimeMillis() / 1000.0;
+    tap(first, nowS - apartS);
+    tap(second, nowS);
+  }
+
+  private void tap(List<?> at, double timeS) {
+    for (String type : List.of("mousePressed", "mouseReleased")) {
+      Map<String, Object> event = new HashMap<>(Map.of("x", at.get(0), "y", at.get(1)));
+      event.putAll(Map.of("type", type, "button", "left", "clickCount", 1, "timestamp", timeS));
+      browser.executeCdpCommand("Input.dispatchMouseEvent", event);
+    }
+    awaitDrawing();
+  }
+
+  /** Waits until the eye can find all of some element whose text has this phrase. */
+  void sees(String selector, String phrase) {
+    String look =
+        """
+        return [...document.querySelectorAll(arguments[0])].some((each) => {
+          const { left, right, top, bottom } = each.getBoundingClientRect();
+          const holder = each.closest("button") ?? each;
+          const isInside = left >= 0 && top >= 0 && right <= innerWidth && bottom <= innerHeight;
+          const { x, y, width, height } = holder.getBoundingClientRect();
+          const isUncovered = [0.1, 0.9].every((share) =>
+            holder.contains(document.elementFromPoint(x + width * share, y + height / 2)));
+          return each.innerText.includes(arguments[1]) && width > 0 && isInside && isUncovered;
+        });
+        """;
+    Await.until(phrase + " on the screen", () -> run(look, selector, phrase), Boolean.TRUE::equals);
+  }
+
+  void awaitDrawing() {
     browser.executeAsyncScript("requestAnimationFrame(() => requestAnimationFrame(arguments[0]))");
   }
 

@@ -27,6 +27,8 @@ final class ScriptedNode implements AutoCloseable {
   final AtomicInteger follows = new AtomicInteger();
   final AtomicInteger receiptsGiven = new AtomicInteger();
 
+  volatile String grants = "'ops','medics'";
+
   /** Fields of the status, each with its comma. */
   volatile String revocations = "";
 
@@ -78,9 +80,16 @@ final class ScriptedNode implements AutoCloseable {
 
   private synchronized void answer(JsonNode request) throws IOException {
     String op = request.path("op").asText();
-    if (request.path("group").asText().equals("medics")) {
+    String group = request.path("group").asText("ops");
+    if (!group.equals("ops")) {
       if (op.equals("join")) {
-        say("{'event':'view','group':'medics','view':'m','me':'ana/1','members':['ana/1']}");
+        say(
+            "{'event':'view','group':'%s','view':'m','me':'ana/1','members':['ana/1']}"
+                .formatted(group));
+      } else if (op.equals("belongs")) {
+        say("{'event':'belongs','group':'%s','ref':%s}".formatted(group, request.get("ref")));
+      } else if (op.equals("send")) {
+        sends.add(request);
       }
       return;
     }
@@ -88,10 +97,10 @@ final class ScriptedNode implements AutoCloseable {
     switch (op) {
       case "status" ->
           say(
-              ("{'event':'status','node':'ana',%s'grants':['ops','medics'],'groups':[{'group':'ops',"
+              ("{'event':'status','node':'ana',%s'grants':[%s],'groups':[{'group':'ops',"
                       + "'phase':'open','view':'v%d','members':[%s],'missing':[%s],"
                       + "'missing_complete':%s}]}")
-                  .formatted(revocations, view, members, missing, complete));
+                  .formatted(revocations, grants, view, members, missing, complete));
       case "join" -> {
         if (isStopping) {
           isStopping = false;

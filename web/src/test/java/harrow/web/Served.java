@@ -12,8 +12,13 @@ import java.util.Optional;
 record Served(Server server, Page page, int port) implements AutoCloseable {
   static Served on(int port, ScriptedNode node, Duration keep, Door door)
       throws IOException, InterruptedException {
+    return on(port, node, keep, door, List.of());
+  }
+
+  static Served on(int port, ScriptedNode node, Duration keep, Door door, List<String> only)
+      throws IOException, InterruptedException {
     Server server = new Server(System.err::println);
-    var settings = new Page.Settings(node.socket, List.of(), keep, door);
+    var settings = new Page.Settings(node.socket, only, keep, door);
     Page page = Page.open(settings, server.thread(), System.err::println);
     var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
     return new Served(server, page, server.listen(address, Optional.empty(), page));

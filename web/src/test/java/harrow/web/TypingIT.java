@@ -3,12 +3,8 @@ package harrow.web;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.awt.image.BufferedImage;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import javax.imageio.ImageIO;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.Keys;
 
@@ -327,27 +323,5 @@ class TypingIT extends AtAScriptedNode {
     choosePhoto();
     phone.say("the ford");
     assertThat(node.nextSend().get("op").asText()).isEqualTo("upload");
-  }
-
-  private void choosePhoto() throws IOException {
-    Path photo = directory.resolve("photo.png");
-    ImageIO.write(new BufferedImage(64, 48, BufferedImage.TYPE_BYTE_GRAY), "png", photo.toFile());
-    phone.element("photo").sendKeys(photo.toString());
-  }
-
-  /** Makes the browser as slow to decode a photo as the test wants. */
-  private static void holdPhotosBack() {
-    phone.run(
-        """
-        const decode = createImageBitmap;
-        const released = new Promise((resume) => (window.release = resume));
-        window.shrunk = false;
-        window.createImageBitmap = async (file) => {
-          const image = await decode(file);
-          await released;
-          setTimeout(() => (window.shrunk = true));
-          return image;
-        };
-        """);
   }
 }

@@ -98,8 +98,9 @@ class WordsIT extends AtAScriptedNode {
     node.say("{'event':'rekeying','group':'ops'}");
     phone.say("turn back");
     phone.row("turn back", "Held for the new key");
-    node.end(node.nextSend(), "'result':'refused','reason':'held too long'");
-    phone.row("turn back", "Refused: nobody got it", "Held too long.");
+    node.end(
+        node.nextSend(), "'result':'refused','reason':'hold_ms ran out before it could go out'");
+    phone.row("turn back", "Refused: nobody got it", "The group could not be reached in time.");
 
     phone.reload();
     phone.press("Send again");

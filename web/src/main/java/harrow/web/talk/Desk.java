@@ -67,7 +67,7 @@ public final class Desk implements AutoCloseable {
     state = new NodeState(feed);
     posts = new Posts(feed);
     asker = new Asker(client, thread, this::onStatus, () -> state.become(Health.SILENT));
-    handover = new Handover(client, keep, thread, InstantSource.system());
+    handover = new Handover(client, keep, thread, InstantSource.system(), log);
     client.onAbsence(absence -> pass(() -> room(absence.group()).onAbsence(absence)));
     client
         .store()
@@ -88,7 +88,7 @@ public final class Desk implements AutoCloseable {
   public void join(Person person, String group) {
     if (person.isOperator() && only.isEmpty() && !rooms.containsKey(group)) {
       Names.checkGroup(group);
-      if (grants.stream().noneMatch(grant -> Names.matches(grant, group))) {
+      if (!isGranted(group)) {
         throw new IllegalArgumentException(
             node() + " is granted only " + String.join(", ", grants));
       }
@@ -96,6 +96,10 @@ public final class Desk implements AutoCloseable {
     } else if (roomFor(person, group) instanceof Room room && !room.presence.isMember()) {
       join(room);
     }
+  }
+
+  private boolean isGranted(String group) {
+    return grants.stream().anyMatch(grant -> Names.matches(grant, group));
   }
 
   private void join(Room room) {
@@ -293,6 +297,7 @@ public final class Desk implements AutoCloseable {
       }
     }
     for (Room room : rooms.values()) {
+      room.presence.grant(isGranted(room.group));
       room.proofs.review(status.revokedUpTo());
       if (room.isListenedTo && !room.isFollowed) {
         follow(room);

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Gives the node a line that a page has handed in: to be kept if it can be, and else plainly. */
@@ -27,8 +28,11 @@ final class Handover {
   private final Duration keep;
   private final Executor thread;
   private final InstantSource clock;
+  private final Consumer<String> log;
 
-  Handover(Client client, Duration keep, Executor thread, InstantSource clock) {
+  Handover(
+      Client client, Duration keep, Executor thread, InstantSource clock, Consumer<String> log) {
+    this.log = log;
     this.clock = clock;
     this.client = client;
     this.keep = keep;
@@ -120,8 +124,9 @@ final class Handover {
     if (!(why instanceof HarrowException known && known.isRefusal())) {
       room.sending.ended(post, new Outcome.Unknown());
     } else if (hasPhoto) {
-      room.sending.ended(post, new Outcome.Refused(String.valueOf(why.getMessage())));
+      end(room, post, new Outcome.Refused(String.valueOf(why.getMessage())));
     } else {
+      log.accept("a line for " + room.group + " is not kept: " + why.getMessage());
       post.notKeptBecause = why.getMessage();
       sendPlainly(room, post, send);
     }
@@ -133,7 +138,15 @@ final class Handover {
   }
 
   private void await(Room room, Post post, CompletableFuture<Outcome> outcome) {
-    var _ = outcome.thenAcceptAsync(result -> room.sending.ended(post, result), thread);
+    var _ = outcome.thenAcceptAsync(result -> end(room, post, result), thread);
+  }
+
+  /** The page puts a refusal in a person's words, so only the operator sees the node's own. */
+  private void end(Room room, Post post, Outcome outcome) {
+    if (outcome instanceof Outcome.Refused(String reason)) {
+      log.accept("a line for " + room.group + " was refused: " + reason);
+    }
+    room.sending.ended(post, outcome);
   }
 
   private static Throwable rootOf(Throwable failure) {

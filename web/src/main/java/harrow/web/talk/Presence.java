@@ -42,6 +42,7 @@ final class Presence implements Item {
   private Set<String> away = Set.of();
   private List<String> passing = List.of();
   private boolean complete;
+  private boolean granted = true;
 
   Presence(String group, Feed feed) {
     this.group = group;
@@ -83,6 +84,14 @@ final class Presence implements Item {
     reason = why;
     complete &= isMember();
     feed.publish(this);
+  }
+
+  /** The node may come back with a credential for other groups. */
+  void grant(boolean isGranted) {
+    if (granted != isGranted) {
+      granted = isGranted;
+      feed.publish(this);
+    }
   }
 
   void rekey() {
@@ -137,6 +146,7 @@ final class Presence implements Item {
     json.put("type", "group")
         .put("group", group)
         .put("phase", phase.name().toLowerCase(Locale.ROOT))
+        .put("granted", granted)
         .put("reason", reason)
         .put("keyId", keyId)
         .putPOJO("here", Roll.of(here, MOST_NAMES))

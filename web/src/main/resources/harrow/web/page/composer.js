@@ -1,9 +1,12 @@
-// Where a person types. Each group's draft is saved at every key, so a reload loses none of it.
-/** @import {Hello} from "./types.js" */
+// Where a person types. Only their own act changes the box: Send empties it at once, photo and all.
+/** @import {Draft, Drafts} from "./draft.js" */
+/** @import {Model} from "./model.js" */
 /** @import {Outbox} from "./outbox.js" */
-import { byId, complain, el, finalButton, redraw } from "./dom.js";
-import { Draft } from "./draft.js";
+/** @import {Photos} from "./photos.js" */
+/** @import {Standing} from "./types.js" */
+import { byId, complain, el, hintAtMore, redraw } from "./dom.js";
 import { preview } from "./files.js";
+import { finalButton } from "./taps.js";
 import { lifetime } from "./words.js";
 
 /** A message has 64 KiB, and the label takes some. */
@@ -13,56 +16,68 @@ export class Composer {
   #form = byId("composer", HTMLFormElement);
   #text = byId("text", HTMLTextAreaElement);
   #chooser = byId("photo", HTMLInputElement);
-  /** @type {Map<string, Draft>} */
-  #drafts = new Map();
-  #draft = new Draft("draft", "");
+  /** @type {{group: string, draft: Draft, isIn: boolean} | undefined} What the form shows and names. */
+  #open;
+  #fitted = "";
+  #model;
+  #drafts;
+  #photos;
   #outbox;
   #onSent;
 
   /**
+   * @param {Model} model
+   * @param {Drafts} drafts
+   * @param {Photos} photos
    * @param {Outbox} outbox
    * @param {() => void} onSent
    */
-  constructor(outbox, onSent) {
+  constructor(model, drafts, photos, outbox, onSent) {
+    this.#model = model;
+    this.#drafts = drafts;
+    this.#photos = photos;
     this.#outbox = outbox;
     this.#onSent = onSent;
     this.#form.addEventListener("submit", (event) => {
       event.preventDefault();
-      void this.#send();
+      this.#send();
     });
-    this.#text.addEventListener("input", () => {
-      this.#draft.change({ text: this.#text.value });
-      this.#fit();
-    });
+    this.#text.addEventListener("input", () => this.#change({ text: this.#text.value }));
+    this.#text.addEventListener("scroll", () => this.#show(), { passive: true });
     this.#text.addEventListener("keydown", (event) => {
       if (event.key === "Enter" && !event.shiftKey && !event.isComposing) {
         event.preventDefault();
-        void this.#send();
+        this.#send();
       }
     });
     byId("attach", HTMLElement).addEventListener("click", () => this.#chooser.click());
-    this.#chooser.addEventListener("change", () => this.#attach());
+    this.#chooser.addEventListener("change", () => {
+      const file = this.#chooser.files?.[0];
+      if (!file) return;
+      complain("");
+      this.#change({ photo: "", pending: photos.begin(file) });
+      this.#chooser.value = "";
+    });
     byId("urgent", HTMLElement).addEventListener("click", () => {
-      this.#draft.change({ urgent: this.#draft.content.urgent ? "" : "yes" });
-      this.#show();
+      this.#change({ urgent: this.#open?.draft.content.urgent ? "" : "yes" });
       this.#text.focus();
     });
   }
 
   /**
-   * @param {Hello | undefined} hello
    * @param {string} group Empty if there is none to write to.
+   * @param {Standing} standing
    */
-  draw(hello, group) {
-    this.#form.hidden = !hello || !group;
-    if (!hello || !group) return;
-    const name = `draft/${hello.node}/${hello.person}/${group}`;
-    const draft = this.#drafts.get(name) ?? new Draft(name, group);
-    this.#drafts.set(name, draft);
-    if (draft !== this.#draft) {
-      this.#draft = draft;
-      this.#show();
+  draw(group, standing) {
+    const { hello, owner } = this.#model;
+    if (!hello || !group) {
+      this.#form.hidden = true;
+      return;
     }
+    const draft = this.#drafts.of(owner, group);
+    const isTyping = draft === this.#open?.draft && document.activeElement === this.#text;
+    this.#open = { group, draft, isIn: standing === "in" };
+    this.#form.hidden = standing !== "in" && draft.isEmpty && !isTyping;
     const speaker = hello.person
       ? `You are ${hello.person}. ${hello.node} vouches for you.`
       : `You speak as ${hello.node}.`;
@@ -75,31 +90,34 @@ export class Composer {
       keeping,
     ]);
     byId("attach", HTMLElement).hidden = !hello.keepS;
+    this.#show();
   }
 
-  /** By the time that its photo is ready, the person may have typed on, or be in another group. */
-  async #send() {
-    const draft = this.#draft;
-    const { text: pressed, urgent } = draft.content;
-    const sentBefore = draft.sentLength;
+  /** @param {Partial<Draft["content"]>} parts */
+  #change(parts) {
+    this.#open?.draft.change(parts);
+    this.#show();
+  }
+
+  #send() {
+    if (!this.#open) return;
     this.#text.focus();
-    if (draft.preparing && !(await draft.preparing.catch(() => false))) return;
-    const { text: now, photo } = draft.content;
-    // An earlier Send that waited too has taken its own part.
-    const typed = pressed.slice(draft.sentLength - sentBefore);
-    const text = typed.trim();
-    if (!text && !photo) return;
-    if (!now.startsWith(typed)) {
-      complain("Not sent: the line changed while its photo was prepared. Send it again.");
+    const { group, draft, isIn } = this.#open;
+    const { photo, pending, urgent } = draft.content;
+    // Half of an emoji cannot be sent. The box shows it as this same mark.
+    const text = draft.content.text.trim().replace(/\p{Surrogate}/gu, "\uFFFD");
+    if (!text && !photo && !pending) return;
+    if (!isIn) {
+      complain(`Not sent: you are not in ${group}.`);
+    } else if (this.#photos.failure(pending)) {
+      complain("Not sent: choose the photo again, or remove it.");
     } else if (new Blob([text]).size > MOST_BYTES) {
       complain("Not sent: a line has at most 60,000 bytes. Split it up.");
     } else if (
-      this.#outbox.add({ group: draft.group, text, photo, urgent: !!urgent, typedAt: Date.now() })
+      this.#outbox.add({ group, text, photo, pending, urgent: !!urgent, typedAt: Date.now() })
     ) {
       complain("");
-      draft.sentLength += typed.length;
-      draft.change({ text: now.slice(typed.length), photo: "", urgent: "" });
-      this.#show();
+      this.#change({ text: "", photo: "", pending: "", urgent: "" });
       this.#onSent();
     } else {
       complain(
@@ -108,38 +126,45 @@ export class Composer {
     }
   }
 
-  async #attach() {
-    const file = this.#chooser.files?.[0];
-    if (!file) return;
-    const attached = this.#draft.attach(file);
-    this.#chooser.value = "";
-    complain("");
-    this.#show();
-    await attached.catch(() => complain("That file is not a picture that this browser can read."));
-    this.#show();
-  }
-
   #show() {
-    const draft = this.#draft;
-    const { text, photo, urgent } = draft.content;
-    this.#text.placeholder = `Message ${draft.group}`;
+    if (!this.#open) return;
+    const { group, draft } = this.#open;
+    const { text, urgent } = draft.content;
+    redraw(byId("to", HTMLElement), group, () => ["To ", el("b", "", group)]);
     if (this.#text.value !== text) this.#text.value = text;
     this.#form.classList.toggle("urgent", !!urgent);
     byId("urgent", HTMLElement).setAttribute("aria-pressed", String(!!urgent));
-    byId("send", HTMLElement).textContent = urgent ? "Send urgent" : "Send";
-    const shown = draft.preparing ? "Preparing the photo…" : photo && preview(photo);
-    const remove = finalButton(draft.preparing ? "Cancel" : "Remove", () => {
-      draft.removePhoto();
-      this.#show();
-    });
-    const place = byId("attached", HTMLElement);
-    place.hidden = !shown;
-    place.replaceChildren(...(shown ? [shown, remove] : []));
+    redraw(byId("send", HTMLElement), urgent, () => [urgent ? "Send urgent" : "Send"]);
+    byId("unsaved", HTMLElement).hidden = !draft.unsaved.size;
+    this.#showPhoto(draft);
     this.#fit();
   }
 
+  /** @param {Draft} draft */
+  #showPhoto({ content: { photo, pending } }) {
+    const failure = this.#photos.failure(pending);
+    const place = byId("attached", HTMLElement);
+    place.hidden = !photo && !pending;
+    redraw(place, [photo, pending, failure], () => {
+      if (place.hidden) return [];
+      const isUnderWay = pending && !failure;
+      return [
+        photo ? preview(photo) : el("p", failure && "bad", failure || "Preparing the photo…"),
+        finalButton(isUnderWay ? "Cancel" : "Remove", () => {
+          this.#change({ photo: "", pending: "" });
+        }),
+      ];
+    });
+  }
+
   #fit() {
-    this.#text.style.height = "auto";
-    this.#text.style.height = `${this.#text.scrollHeight + 2}px`;
+    const box = this.#text;
+    const shape = `${box.clientWidth} ${box.value}`;
+    if (shape !== this.#fitted) {
+      box.style.height = "auto";
+      box.style.height = `${box.scrollHeight + 2}px`;
+    }
+    this.#fitted = shape;
+    hintAtMore(box, byId("moretext", HTMLElement));
   }
 }

@@ -1,5 +1,8 @@
 // Elements are only ever built from nodes and text, so nothing that people send becomes markup.
 
+/** The blank between two rows of text, so that to cut off this much hides nothing. */
+const LEADING_PX = 4;
+
 /**
  * @template {keyof HTMLElementTagNameMap} Tag
  * @param {Tag} tag
@@ -24,36 +27,6 @@ export function button(label, action) {
   element.type = "button";
   element.addEventListener("click", action);
   return element;
-}
-
-/** Longer than phones allow for a double tap, since a gloved or tired hand is slower. */
-const DOUBLE_TAP_MS = 700;
-const FINGER_PX = 44;
-
-/** @type {MouseEvent | undefined} */
-let lastTap;
-let isDoubleTap = false;
-addEventListener(
-  "click",
-  (tap) => {
-    isDoubleTap =
-      tap.detail > 0 &&
-      !!lastTap &&
-      tap.timeStamp - lastTap.timeStamp < DOUBLE_TAP_MS &&
-      Math.hypot(tap.clientX - lastTap.clientX, tap.clientY - lastTap.clientY) < FINGER_PX;
-    lastTap = tap;
-  },
-  { capture: true },
-);
-
-/**
- * For what cannot be undone. It ignores the second half of a double tap, which was aimed at whatever
- * stood there before the first.
- * @param {string} label
- * @param {() => void} action
- */
-export function finalButton(label, action) {
-  return button(label, () => isDoubleTap || action());
 }
 
 /**
@@ -92,4 +65,17 @@ export function complain(sentence) {
   const problem = byId("problem", HTMLElement);
   problem.textContent = sentence;
   problem.hidden = !sentence;
+}
+
+/**
+ * A box may cut its content off between two rows, and then looks complete. Its hint says that it is not.
+ * @param {Element} box
+ * @param {HTMLElement} hint
+ */
+export function hintAtMore(box, hint) {
+  const slack = parseFloat(getComputedStyle(box).paddingBottom) + LEADING_PX;
+  const above = box.scrollTop > LEADING_PX ? "↑" : "";
+  const below = box.scrollHeight - box.scrollTop - box.clientHeight > slack ? "↓" : "";
+  hint.hidden = !above && !below;
+  redraw(hint, [above, below], () => [`${above}${below} Scroll for more`]);
 }

@@ -1,110 +1,124 @@
-// What a person has typed for one group in this tab, and has yet to send. The tab's own storage
-// carries it across a reload. A copy that no other tab writes to outlasts the tab.
-import { shrink } from "./files.js";
+// What a person has typed for a group, and has yet to send. A draft is saved in one place and belongs
+// to one tab, which holds its lock. So no copy is left to come back, or to be sent a second time.
+import { moveTabDrafts } from "./earlier.js";
 import { forget, namesStartingWith, recall, save } from "./saved.js";
 
-/** @typedef {{text: string, photo: string, urgent: string}} Content */
+/** @typedef {{text: string, photo: string, pending: string, urgent: string}} Content */
 
 /** Each is saved apart, so that a key does not write the photo again. */
 const PARTS = /** @type {const} */ ([
   ["text", ""],
   ["photo", "/photo"],
+  ["pending", "/pending"],
   ["urgent", "/urgent"],
 ]);
 
+/** A draft's key is its name, `draft/NODE/PERSON/GROUP`, and then a space and an id, if it has one. */
+const KEY = /^(draft\/[^/]*\/[^/]*\/[^/ ]+)( [^/]+)?/;
+
+/** The page from before a reload may take a moment to let go. A duplicated tab waits in vain. */
+const HANDOVER_MS = 1500;
+
 /**
- * @param {string} name
- * @param {"tab" | "browser"} scope
+ * Returns whether this tab has got a lock, which it then holds until it is closed.
+ * @param {string} key
+ * @param {LockOptions} options
+ * @returns {Promise<boolean>}
  */
-function read(name, scope) {
-  const content = { text: "", photo: "", urgent: "" };
-  for (const [part, ending] of PARTS) content[part] = recall(name + ending, scope);
-  return content;
+function hold(key, options) {
+  return new Promise((answer) => {
+    navigator.locks
+      .request(key, options, (lock) => (lock ? new Promise(() => answer(true)) : answer(false)))
+      .catch(() => answer(false));
+  });
 }
 
 export class Draft {
-  /** How much text has been sent from its front. */
-  sentLength = 0;
-  /** @type {Promise<boolean> | undefined} While a photo is shrunk: whether it became the draft's. */
-  preparing;
-  #name;
-  #copy = "";
+  /** @type {Content} `pending` names a photo that is being prepared: see photos.js. */
+  content = { text: "", photo: "", pending: "", urgent: "" };
+  /** @type {Set<string>} The parts that the browser has refused to save. */
+  unsaved = new Set();
+  #key;
 
-  /**
-   * @param {string} name
-   * @param {string} group
-   */
-  constructor(name, group) {
-    this.#name = name;
-    this.group = group;
-    const own = read(name, "tab");
-    const found = [own, ...this.#copies().map((copy) => read(copy, "browser"))];
-    /** @type {Content} */
-    this.content = found.find(({ text, photo }) => text || photo) ?? own;
-    // A tab that takes this one's copy over cannot tell that this one is still open.
-    addEventListener("storage", ({ key }) => {
-      for (const [part, ending] of PARTS) {
-        const value = this.content[part];
-        const copy = this.#copy + ending;
-        if (this.#copy && value && key?.endsWith(copy)) save(copy, value);
-      }
-    });
+  /** @param {string} key */
+  constructor(key) {
+    this.#key = key;
+    for (const [part, ending] of PARTS) this.content[part] = recall(key + ending);
+  }
+
+  get isEmpty() {
+    return !this.content.text && !this.content.photo && !this.content.pending;
   }
 
   /** @param {Partial<Content>} parts */
   change(parts) {
-    const before = this.content;
-    this.content = { ...before, ...parts };
-    const isFirst = !this.#copy;
-    if (isFirst) {
-      this.#forgetCopiesOf(before);
-      this.#copy = `${this.#name} ${crypto.randomUUID()}`;
-    }
-    for (const [part, ending] of PARTS) {
+    this.content = { ...this.content, ...parts };
+    for (const [part, ending] of PARTS.filter(([each]) => each in parts)) {
       const value = this.content[part];
-      if (!isFirst && value === before[part]) continue;
-      if (!save(this.#name + ending, value, "tab")) forget(this.#name + ending, "tab");
-      if (!value || !save(this.#copy + ending, value)) forget(this.#copy + ending);
+      const isSaved = !!value && save(this.#key + ending, value);
+      if (!isSaved) forget(this.#key + ending);
+      if (value && !isSaved) this.unsaved.add(part);
+      else this.unsaved.delete(part);
+    }
+  }
+}
+
+export class Drafts {
+  /** @type {Map<string, Draft>} By name. */
+  #held = new Map();
+
+  /** Takes this tab's drafts, and then those of closed tabs, before there is a box to type in. */
+  async claim() {
+    moveTabDrafts();
+    const keys = new Set(namesStartingWith("draft/").flatMap((each) => KEY.exec(each)?.[0] ?? []));
+    const saved = [...keys].map((key) => ({ key, name: KEY.exec(key)?.[1] ?? "" }));
+    const own = saved.filter(({ key, name }) => recall(`held/${name}`, "tab") === key);
+    const signal = AbortSignal.timeout(HANDOVER_MS);
+    await Promise.all(
+      own.map(async ({ key, name }) => (await hold(key, { signal })) && this.#take(name, key)),
+    );
+    for (const { key, name } of saved) {
+      if (this.#held.has(name) || new Draft(key).isEmpty) continue;
+      if (await hold(key, { ifAvailable: true })) this.#take(name, key);
     }
   }
 
   /**
-   * Fails if the file is no picture. A later choice, or a removal, overrides one that is under way.
-   * @param {File} file
+   * @param {string} owner
+   * @param {string} group
    */
-  attach(file) {
-    /** @type {Promise<boolean>} */
-    const preparing = shrink(file)
-      .then((photo) => {
-        if (this.preparing === preparing) this.change({ photo });
-        return this.preparing === preparing;
-      })
-      .finally(() => {
-        if (this.preparing === preparing) this.preparing = undefined;
-      });
-    return (this.preparing = preparing);
+  of(owner, group) {
+    const name = `draft/${owner}/${group}`;
+    const held = this.#held.get(name);
+    if (held) return held;
+    const key = `${name} ${crypto.randomUUID()}`;
+    void hold(key, {});
+    return this.#take(name, key);
   }
 
-  removePhoto() {
-    this.preparing = undefined;
-    this.change({ photo: "" });
+  all() {
+    return [...this.#held.values()];
   }
 
-  /** Those of all tabs, and the one copy that earlier versions of the page kept. */
-  #copies() {
-    const owners = namesStartingWith(`${this.#name} `).map((each) =>
-      each.replace(/\/(photo|urgent)$/, ""),
-    );
-    return [...new Set(owners), this.#name];
+  /**
+   * Returns the groups for which something has been typed.
+   * @param {string} owner
+   */
+  groups(owner) {
+    const folder = `draft/${owner}/`;
+    return [...this.#held]
+      .filter(([name, draft]) => name.startsWith(folder) && !draft.isEmpty)
+      .map(([name]) => name.slice(folder.length));
   }
 
-  /** @param {Content} content */
-  #forgetCopiesOf(content) {
-    for (const copy of this.#copies()) {
-      const held = read(copy, "browser");
-      if (PARTS.every(([part]) => held[part] === content[part])) {
-        for (const [, ending] of PARTS) forget(copy + ending);
-      }
-    }
+  /**
+   * @param {string} name
+   * @param {string} key
+   */
+  #take(name, key) {
+    const draft = new Draft(key);
+    this.#held.set(name, draft);
+    save(`held/${name}`, key, "tab");
+    return draft;
   }
 }

@@ -2,6 +2,7 @@
 /** @import {Line} from "./types.js" */
 import { button, el } from "./dom.js";
 import { ask, pause, withSlot } from "./link.js";
+import { meaning } from "./reasons.js";
 import { sentence } from "./words.js";
 
 /** The server's limit. */
@@ -131,7 +132,7 @@ async function fetchInto(place, group, id, type) {
         place.replaceChildren(link);
         return link;
       }
-      place.textContent = `Not here yet. ${sentence(file)}`;
+      place.textContent = `Not here yet. ${sentence(meaning(file))}`;
     } catch {
       place.textContent = "Not here yet. This phone cannot reach its node.";
     }

@@ -1,168 +1,142 @@
-// Picking a group, and joining one.
+// The group that this tab shows, and writes to. Once it has one, only the person changes it, and in
+// the handler of their own tap: no answer, restart, reload or other tab does.
+/** @import {Drafts} from "./draft.js" */
+/** @import {Membership} from "./membership.js" */
 /** @import {Model} from "./model.js" */
 /** @import {Outbox} from "./outbox.js" */
-import { byId, complain, el, finalButton, redraw } from "./dom.js";
-import { ask } from "./link.js";
-import { hasFailed } from "./outbox.js";
-import { forget, namesStartingWith, recall, save } from "./saved.js";
+/** @import {Standing} from "./types.js" */
+import { byId, complain, redraw } from "./dom.js";
+import { recall, save } from "./saved.js";
+import { Tabs } from "./tabs.js";
 
 export class Groups {
-  #picked = recall("group", "tab") || recall("group");
-  /** @type {Set<string>} Those that the server is being asked to go back into. */
-  #resuming = new Set();
-  /** Whether that was picked only because the node was in no group yet, as when it starts. */
-  #provisional = false;
-  #naming = false;
-  #offered = "";
+  #chosen = recall("group", "tab");
+  /** The chosen group or, until there is one, one that could be joined. */
+  #shown = "";
+  #isNaming = false;
   #wanted = byId("wanted", HTMLInputElement);
   #joiner = byId("joiner", HTMLFormElement);
-  #nav = byId("groups", HTMLElement);
+  #tabs;
   #model;
+  #membership;
   #outbox;
+  #drafts;
   #onChange;
 
   /**
    * @param {Model} model
+   * @param {Membership} membership
    * @param {Outbox} outbox
+   * @param {Drafts} drafts
    * @param {() => void} onChange
    */
-  constructor(model, outbox, onChange) {
+  constructor(model, membership, outbox, drafts, onChange) {
     this.#model = model;
+    this.#membership = membership;
     this.#outbox = outbox;
+    this.#drafts = drafts;
     this.#onChange = onChange;
+    this.#tabs = new Tabs(
+      (group) => this.#pick(group),
+      () => this.#toggleNaming(),
+      onChange,
+    );
+    // A group that turns up must not take the field away from somebody who is typing in it.
+    this.#wanted.addEventListener("focus", () => (this.#isNaming = true));
     this.#joiner.addEventListener("submit", (event) => {
       event.preventDefault();
-      this.#join(this.#wanted.value.trim()).catch(() =>
-        complain("Not joined: there is no connection."),
-      );
+      const group = this.#wanted.hidden ? this.#shown : this.#wanted.value.trim();
+      if (!group) return;
+      this.#pick(group);
+      void membership.join(group);
     });
   }
 
-  get #folder() {
-    return `joined/${this.#model.owner}/`;
-  }
-
-  /** The groups that the server was in when this phone last heard of them. */
-  #joined() {
-    return namesStartingWith(this.#folder).map((name) => name.slice(this.#folder.length));
-  }
-
-  /** A restarted server has forgotten its groups. It goes back only where the device still belongs. */
-  resume() {
-    for (const [group, { presence }] of this.#model.rooms) {
-      if (presence?.phase === "open") save(this.#folder + group, "yes");
-      if (presence?.phase === "closed") forget(this.#folder + group);
-    }
-    for (const group of this.#joined()) {
-      const phase = this.#model.rooms.get(group)?.presence?.phase ?? "offered";
-      if (phase !== "offered" || !this.#model.isCurrent || this.#resuming.has(group)) continue;
-      const name = this.#folder + group;
-      this.#resuming.add(group);
-      void ask("resume", { group })
-        .then(({ status }) => status === 400 && forget(name))
-        .catch((problem) => console.debug("the feed's next beat asks again", problem))
-        .finally(() => {
-          this.#resuming.delete(group);
-          this.#onChange();
-        });
-    }
-  }
-
-  /** Returns the group that is shown, and whether the person has yet to join it. */
+  /** @returns {{group: string, standing: Standing, isNaming: boolean}} */
   draw() {
-    const { rooms, hello, link } = this.#model;
-    const names = [
-      ...new Set([
-        ...rooms.keys(),
-        ...(link === "denied" ? [] : this.#joined()),
-        ...this.#outbox.lines.map((line) => line.group),
-      ]),
-    ].sort();
-    if (link === "live" && (this.#provisional || !names.includes(this.#picked))) {
-      this.#picked = names.find((name) => !this.#isOutside(name)) ?? names[0] ?? this.#picked;
-      this.#provisional = this.#isOutside(this.#picked);
-    }
-    const group = names.includes(this.#picked) ? this.#picked : "";
-    redraw(this.#nav, [names, hello?.mayName], () => [
-      // A picked tab loses its badge, so the next slides under the finger.
-      ...names.map((name) => finalButton(name, () => this.#pick(name))),
-      ...(hello?.mayName ? [this.#another()] : []),
-    ]);
-    names.forEach((name, index) => this.#drawTab(this.#nav.children[index], name));
-    const offered = this.#isOutside(group) ? group : "";
-    if (offered !== this.#offered) this.#wanted.value = this.#offered = offered;
-    this.#wanted.readOnly = !hello?.mayName;
-    this.#joiner.hidden = !(
-      this.#naming ||
-      offered ||
-      (link === "live" && !group && hello?.mayName)
-    );
-    return { group, isOutside: !this.#joiner.hidden };
+    const { hello, link, rooms } = this.#model;
+    const names = this.#names();
+    this.#shown = this.#chosen || this.#chooseAtFirst(names);
+    const group = hello ? this.#shown : "";
+    const standing = this.#membership.standing(group);
+    const mayName = !!hello?.mayName && link !== "denied";
+    const isNaming = mayName && (this.#isNaming || (link === "live" && !group));
+    const tabs = [...new Set(group ? [...names, group] : names)].map((name) => {
+      const unread = name === group ? undefined : rooms.get(name)?.unread;
+      const unsent = this.#outbox.stuck(name).length;
+      return { name, plain: unread?.plain ?? 0, urgent: unread?.urgent.size ?? 0, unsent };
+    });
+    this.#tabs.draw(tabs, group, mayName, this.#model.currentAt > 0);
+    this.#drawJoiner(group, standing, isNaming);
+    return { group, standing, isNaming };
   }
 
-  /** @param {string} group */
-  #isOutside(group) {
-    const phase = this.#model.rooms.get(group)?.presence?.phase;
-    if (phase === "closed") return true;
-    const isAbsent = phase === "offered" || (!phase && this.#model.link === "live");
-    return isAbsent && !recall(this.#folder + group);
+  /** A group that is no longer offered stays for as long as something in it waits for the person. */
+  #names() {
+    const { rooms, hello } = this.#model;
+    if (!hello) return [];
+    return [
+      ...this.#membership.groups(),
+      ...[...rooms].filter(([, room]) => room.unread.all).map(([name]) => name),
+      ...this.#outbox.lines.map((line) => line.group),
+      ...this.#drafts.groups(this.#model.owner),
+    ].sort();
   }
 
   /**
-   * @param {Element | undefined} tab
-   * @param {string} name
+   * A new tab settles on the group that the browser last showed, or on the first that it can write to.
+   * @param {string[]} names
    */
-  #drawTab(tab, name) {
-    if (!tab) return;
-    const isShown = name === this.#picked;
-    const unread = isShown ? undefined : this.#model.rooms.get(name)?.unread;
-    const plain = unread?.plain ?? 0;
-    const urgent = unread?.urgent.size ?? 0;
-    const failed =
-      !isShown && this.#outbox.lines.some((line) => line.group === name && hasFailed(line.fate));
-    tab.setAttribute("aria-current", String(isShown));
-    redraw(tab, [plain, urgent, failed], () => [
-      el(
-        "span",
-        "",
-        name,
-        plain > 0 && el("span", "count plain", String(plain)),
-        urgent > 0 && el("span", "count bad", `${urgent} urgent`),
-        failed && el("span", "count bad", "unsent"),
-      ),
-    ]);
+  #chooseAtFirst(names) {
+    if (this.#model.link !== "live" || this.#isNaming) return this.#shown;
+    const drafted = this.#drafts.groups(this.#model.owner);
+    const first =
+      names.find((name) => name === recall("group")) ??
+      names.find((name) => this.#membership.standing(name) === "in") ??
+      drafted[0];
+    if (first) this.#choose(first);
+    return first ?? names[0] ?? "";
   }
 
-  #another() {
-    const plus = finalButton("+", () => {
-      this.#naming = !this.#naming;
-      this.draw();
-      this.#wanted.focus();
-      this.#onChange();
-    });
-    plus.setAttribute("aria-label", "Join another group");
-    return plus;
+  /**
+   * @param {string} group
+   * @param {Standing} standing
+   * @param {boolean} isNaming
+   */
+  #drawJoiner(group, standing, isNaming) {
+    const isJoining = !isNaming && standing === "joining";
+    const isOpen = isNaming || isJoining || standing === "offered";
+    this.#joiner.hidden = !isOpen || this.#model.health === "revoked";
+    this.#wanted.hidden = this.#wanted.disabled = !isNaming;
+    const offer = byId("offer", HTMLElement);
+    offer.hidden = isNaming;
+    redraw(offer, group, () => [group]);
+    const join = byId("join", HTMLButtonElement);
+    join.disabled = isJoining;
+    redraw(join, isJoining, () => [isJoining ? "Joining…" : "Join"]);
+  }
+
+  #toggleNaming() {
+    this.#isNaming = !this.#isNaming;
+    this.#wanted.value = "";
+    // A phone raises its keyboard only for a field that is focused during the tap.
+    this.draw();
+    if (this.#isNaming) this.#wanted.focus();
+    this.#onChange();
   }
 
   /** @param {string} group */
   #pick(group) {
-    this.#provisional = false;
-    this.#picked = group;
-    this.#naming = false;
+    this.#choose(group);
     save("group", group);
-    save("group", group, "tab");
+    this.#isNaming = false;
     complain("");
     this.#onChange();
   }
 
   /** @param {string} group */
-  async #join(group) {
-    const response = await ask("join", { group });
-    if (response.ok) {
-      this.#model.room(group);
-      this.#pick(group);
-    } else {
-      complain(`Not joined: ${(await response.text()).trim()}.`);
-    }
+  #choose(group) {
+    this.#chosen = group;
+    save("group", group, "tab");
   }
 }

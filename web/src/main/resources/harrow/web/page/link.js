@@ -1,6 +1,6 @@
 // The page's requests, and the feed, which it reopens for ever from where it had got to.
 /** @import {Model} from "./model.js" */
-import { recall, save } from "./saved.js";
+import { forget, recall, save } from "./saved.js";
 
 /** The server beats every 2 s. */
 const SILENCE_MS = 6000;
@@ -19,6 +19,8 @@ let contact = new AbortController();
 function takeToken() {
   const given = new URLSearchParams(location.hash.slice(1)).get("t");
   if (given && save("token", given)) history.replaceState(null, "", location.pathname);
+  // Whoever opens an invitation starts afresh, since it may be to other groups.
+  if (given && recall("token") === given) forget("group", "tab");
   addEventListener("hashchange", () => location.reload());
   return given ?? recall("token");
 }

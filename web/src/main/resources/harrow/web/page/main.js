@@ -1,20 +1,30 @@
 // Puts the parts together, and redraws them at most once a frame.
 import { Composer } from "./composer.js";
 import { byId } from "./dom.js";
+import { Drafts } from "./draft.js";
 import { Groups } from "./groups.js";
 import { follow } from "./link.js";
+import { Membership } from "./membership.js";
 import { Model } from "./model.js";
 import { Outbox } from "./outbox.js";
+import { Photos } from "./photos.js";
 import { drawPresence } from "./picture.js";
 import { recall, save } from "./saved.js";
 import { Transcript } from "./transcript.js";
 
 let isDue = false;
 const model = new Model();
-const outbox = new Outbox(model, changed);
-const groups = new Groups(model, outbox, changed);
+const drafts = new Drafts();
+await drafts.claim();
+const photos = new Photos(() => {
+  outbox.flush();
+  changed();
+});
+const outbox = new Outbox(model, photos, changed);
+const membership = new Membership(model, changed);
+const groups = new Groups(model, membership, outbox, drafts, changed);
 const transcript = new Transcript(model, outbox, changed);
-const composer = new Composer(outbox, () => transcript.follow());
+const composer = new Composer(model, drafts, photos, outbox, () => transcript.follow());
 
 function changed() {
   if (document.hidden) drawTitle();
@@ -24,9 +34,9 @@ function changed() {
 
 function draw() {
   isDue = false;
-  const { group, isOutside } = groups.draw();
-  drawPresence(model, group);
-  composer.draw(model.hello, isOutside ? "" : group);
+  const { group, standing, isNaming } = groups.draw();
+  drawPresence(model, group, standing);
+  composer.draw(isNaming ? "" : group, standing);
   transcript.draw(group);
   drawTitle();
 }
@@ -55,12 +65,21 @@ model.onChange = (item) => {
   if (item?.type === "hello") outbox.reconnected();
   if (item?.type === "post") outbox.learn(item);
   if (item?.type === "live") {
-    groups.resume();
+    membership.resume();
     outbox.release();
     outbox.flush();
   }
   changed();
 };
+photos.onReady = (id, photo) => {
+  for (const draft of drafts.all()) {
+    if (draft.content.pending === id) draft.change({ photo, pending: "" });
+  }
+  outbox.complete(id, photo);
+};
+for (const draft of drafts.all()) photos.failure(draft.content.pending);
+void photos.sweep();
+byId("roster", HTMLElement).addEventListener("scroll", changed, { passive: true });
 document.addEventListener("visibilitychange", changed);
 setUpTheme();
 void follow(model);

@@ -1,7 +1,9 @@
 // Typed lines stay on the phone until another device has them, or the node keeps them for one. They
 // are handed in as often as it takes, and the server sends each at most once: see Posts.java.
 /** @import {Model} from "./model.js" */
+/** @import {Photos} from "./photos.js" */
 /** @import {Fate, Post, Tally, Tried, Typed} from "./types.js" */
+import { complain } from "./dom.js";
 import { ask, whileInTouch, withSlot } from "./link.js";
 import { forget, namesStartingWith, recall, save } from "./saved.js";
 
@@ -54,14 +56,17 @@ export class Outbox {
   /** @type {Set<boolean>} Urgent lines and others are each handed in one at a time. */
   #busy = new Set();
   #model;
+  #photos;
   #onChange;
 
   /**
    * @param {Model} model
+   * @param {Photos} photos
    * @param {() => void} onChange
    */
-  constructor(model, onChange) {
+  constructor(model, photos, onChange) {
     this.#model = model;
+    this.#photos = photos;
     this.#onChange = onChange;
     addEventListener("storage", ({ key }) => {
       if (key === null || key.includes(this.#folder) || key.includes("tried/")) this.#reload();
@@ -79,15 +84,16 @@ export class Outbox {
 
   /**
    * Returns whether the line is safely on the phone.
-   * @param {Pick<Typed, "group" | "text" | "photo" | "urgent" | "typedAt">} line
+   * @param {Pick<Typed, "group" | "text" | "photo" | "pending" | "urgent" | "typedAt">} line
    */
-  add({ group, text, photo, urgent, typedAt }) {
+  add({ group, text, photo, pending, urgent, typedAt }) {
     const order = (this.lines.at(-1)?.order ?? 0) + 1;
     const saved = this.#save({
       id: crypto.randomUUID(),
       group,
       text,
       photo,
+      pending,
       urgent,
       typedAt,
       order,
@@ -96,9 +102,46 @@ export class Outbox {
     return saved;
   }
 
-  /** @param {Typed} line */
-  sendAgain(line) {
-    if (this.#load(line.id) && this.add(line)) this.discard(line);
+  /**
+   * Gives a line the photo that it was waiting for.
+   * @param {string} pending
+   * @param {string} photo
+   */
+  complete(pending, photo) {
+    const line = this.#load(this.lines.find((each) => each.pending === pending)?.id ?? "");
+    if (line?.pending && this.#save({ ...line, photo, pending: "" })) this.flush();
+  }
+
+  /**
+   * Returns why a line's photo will never be ready, or the empty string.
+   * @param {Typed} line
+   */
+  photoFailure(line) {
+    return this.#photos.failure(line.pending);
+  }
+
+  /**
+   * Returns a group's lines that are not on their way, which their author must not overlook.
+   * @param {string} group
+   */
+  stuck(group) {
+    const canSend = this.#model.canSend(group);
+    return this.lines.filter(
+      (line) =>
+        line.group === group &&
+        (hasFailed(line.fate) || this.photoFailure(line) || (!canSend && !line.line)),
+    );
+  }
+
+  /**
+   * It goes without a photo that could not be prepared.
+   * @param {Typed} line
+   */
+  sendAgain({ id }) {
+    const line = this.#load(id);
+    if (!line) return;
+    if (this.add({ ...line, pending: "" })) this.discard(line);
+    else complain("Not sent: this browser's storage is full.");
   }
 
   /** @param {Typed} line */
@@ -164,6 +207,7 @@ export class Outbox {
   }
 
   flush() {
+    this.#doubtStranded();
     for (const urgent of [true, false]) {
       if (this.#busy.has(urgent) || !this.#next(urgent)) continue;
       this.#busy.add(urgent);
@@ -173,16 +217,31 @@ export class Outbox {
     }
   }
 
-  /** @param {boolean} urgent */
+  /** A restarted server says this of such a line itself, but only in a group that it is in. */
+  #doubtStranded() {
+    const { isCurrent, run } = this.#model;
+    for (const line of isCurrent ? this.lines : []) {
+      const isOpen = line.tried && line.tried.run !== run && !hasFailed(line.fate);
+      if (isOpen && !this.#model.canSend(line.group) && this.#load(line.id)) {
+        this.#save({ ...line, fate: { result: "forgotten" } });
+      }
+    }
+  }
+
+  /**
+   * No line overtakes one whose photo is being prepared.
+   * @param {boolean} urgent
+   */
   #next(urgent) {
     const next = this.lines.find(
       (line) =>
         line.urgent === urgent &&
         !hasFailed(line.fate) &&
+        !this.photoFailure(line) &&
         !this.#handedIn.has(line.id) &&
         this.#model.canSend(line.group),
     );
-    return next && this.#load(next.id);
+    return next && !next.pending ? this.#load(next.id) : undefined;
   }
 
   /** @param {boolean} urgent */

@@ -1,7 +1,7 @@
 // Who can hear you: in a sentence, by name, and as strands that part and join as the group did.
 /** @import {Model} from "./model.js" */
-/** @import {Era, Presence, Roll, Tone} from "./types.js" */
-import { byId, el, redraw } from "./dom.js";
+/** @import {Era, Presence, Roll, Standing, Tone} from "./types.js" */
+import { byId, el, hintAtMore, redraw } from "./dom.js";
 import { audience, clock } from "./words.js";
 
 /** In a larger group, a strand stands for several devices. */
@@ -20,10 +20,11 @@ panel.open = matchMedia("(min-width: 56rem)").matches;
 /**
  * @param {Model} model
  * @param {string} group
+ * @param {Standing} standing
  */
-export function drawPresence(model, group) {
+export function drawPresence(model, group, standing) {
   const presence = model.rooms.get(group)?.presence;
-  const { tone, text, detail = "" } = audience(model, group);
+  const { tone, text, detail = "" } = audience(model, group, standing);
   const current = model.isCurrent && presence?.phase === "open" ? presence : undefined;
   const eras = presence?.eras ?? [];
   panel.className = tone;
@@ -34,6 +35,7 @@ export function drawPresence(model, group) {
   redraw(byId("roster", HTMLElement), [model.run, current?.rev], () =>
     current ? roster(current) : [],
   );
+  hintAtMore(byId("roster", HTMLElement), byId("morenames", HTMLElement));
 }
 
 /** @param {Presence} presence */
@@ -41,7 +43,7 @@ function roster({ here, away, keyId }) {
   return [
     ...names("In touch now", "good", here),
     ...(away.count ? names("Cannot hear you", "warn", away) : []),
-    el("h2", "", "Key"),
+    el("h2", "", keyId.length > 24 ? "The key's id begins" : "Key"),
     el("p", "", el("code", "", keyId.slice(0, 24).replace(/(.{6})(?=.)/g, "$1-"))),
   ];
 }

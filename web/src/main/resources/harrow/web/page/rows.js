@@ -2,9 +2,11 @@
 /** @import {Model} from "./model.js" */
 /** @import {Outbox} from "./outbox.js" */
 /** @import {Line, Note, Typed, Verdict} from "./types.js" */
-import { el, finalButton } from "./dom.js";
+import { el } from "./dom.js";
 import { attachment, preview } from "./files.js";
 import { hasFailed } from "./outbox.js";
+import { meaning } from "./reasons.js";
+import { finalButton } from "./taps.js";
 import { count, happening, lateness, reach, span, unsent, when } from "./words.js";
 
 /** @param {Note} note */
@@ -50,7 +52,8 @@ export function lineRow(line, typed, model, outbox) {
       el("p", "caution warn", "Any member could have used this name."),
     line.waitedMin > 0 &&
       el("p", "caution warn", `Typed ${span(line.waitedMin)} before it was sent.`),
-    line.notKept && el("p", "caution warn", `Not kept for those who are away: ${line.notKept}.`),
+    line.notKept &&
+      el("p", "caution warn", `Not kept for those who are away: ${meaning(line.notKept)}.`),
     (line.fate || (line.kept && line.device === model.hello?.node)) && verdict(reach(line, model)),
     // Until its tally comes, a kept line may be owed to others, and then needs no decision.
     typed && (!line.kept || line.tally) && actions(typed, outbox),
@@ -80,7 +83,7 @@ export function unsentRow(line, model, outbox) {
     ),
     line.photo && el("div", "photo", preview(line.photo)),
     body(line.text),
-    verdict(unsent(line, model, outbox.twinOf(line))),
+    verdict(unsent(line, model, outbox)),
     actions(line, outbox),
   );
 }
@@ -103,11 +106,12 @@ function verdict({ tone, text, detail }) {
  */
 function actions(line, outbox) {
   const discard = () => outbox.discard(line);
-  if (hasFailed(line.fate)) {
+  if (hasFailed(line.fate) || outbox.photoFailure(line)) {
+    const again = line.pending ? "Send without it" : "Send again";
     return el(
       "p",
       "actions",
-      finalButton("Send again", () => outbox.sendAgain(line)),
+      !!(line.text || line.photo) && finalButton(again, () => outbox.sendAgain(line)),
       finalButton("Let it go", discard),
     );
   }

@@ -46,9 +46,12 @@ export function forget(name, scope) {
   storage(scope)?.removeItem(PREFIX + name);
 }
 
-/** @param {string} start */
-export function namesStartingWith(start) {
-  return Object.keys(storage() ?? {})
+/**
+ * @param {string} start
+ * @param {Scope} [scope]
+ */
+export function namesStartingWith(start, scope) {
+  return Object.keys(storage(scope) ?? {})
     .filter((key) => key.startsWith(PREFIX + start))
     .map((key) => key.slice(PREFIX.length));
 }

@@ -93,7 +93,8 @@ export class Transcript {
     const { unread } = room;
     // Until the feed has caught up, lines may still come that are older than the latest.
     if (this.#following && !document.hidden && this.#model.link === "live") unread.catchUp();
-    const urgentBelow = this.#sight.draw(room, first);
+    const stuck = new Set(this.#outbox.stuck(group).map(({ line }) => line));
+    const urgentBelow = this.#sight.draw(room, first, stuck);
     const fresh = unread.plain + urgentBelow;
     const urgent = urgentBelow ? `, ${urgentBelow} urgent` : "";
     this.#latest.hidden = this.#following;
@@ -144,7 +145,10 @@ export class Transcript {
     const sought = this.#said.list.querySelector(`[data-key="${CSS.escape(this.#sought)}"]`);
     this.#sought = "";
     if (this.#following) scroller.scrollTop = scroller.scrollHeight;
-    else if (sought) sought.scrollIntoView({ block: "center" });
+    else if (sought)
+      sought.scrollIntoView({
+        block: sought.clientHeight < scroller.clientHeight ? "center" : "start",
+      });
     else if (anchor && anchor.row.offsetTop !== anchor.top)
       scroller.scrollTop = before + anchor.row.offsetTop - anchor.top;
     this.#scrolledTo = scroller.scrollTop;
@@ -189,7 +193,7 @@ export class Transcript {
       this.#outbox.lines
         .filter(({ group, line }) => atEnd && group === this.#group && !room.byKey.has(line ?? ""))
         .map((line) => [
-          `${line.id} ${JSON.stringify(unsent(line, this.#model, this.#outbox.twinOf(line)))}`,
+          `${line.id} ${JSON.stringify(unsent(line, this.#model, this.#outbox))}`,
           () => unsentRow(line, this.#model, this.#outbox),
         ]),
     );

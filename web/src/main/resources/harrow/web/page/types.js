@@ -61,6 +61,7 @@
  * @property {"group"} type
  * @property {string} group
  * @property {"offered" | "joining" | "open" | "rekeying" | "closed"} phase
+ * @property {boolean} granted Whether the device's credential lets it in.
  * @property {string} reason
  * @property {string} keyId
  * @property {Roll} here
@@ -72,6 +73,7 @@
 
 /**
  * @typedef {"up" | "silent" | "down" | "revoked" | "stopping"} Health
+ * @typedef {"in" | "joining" | "offered" | "unoffered" | "unknown"} Standing A person's, in a group.
  * @typedef {"connecting" | "behind" | "live" | "lost" | "denied"} LinkState
  * @typedef {{type: "hello", run: string, node: string, person: string, mayName: boolean,
  *   keepS: number}} Hello
@@ -88,6 +90,7 @@
  * @property {string} text
  * @property {boolean} urgent
  * @property {string} photo A JPEG in base64, or empty.
+ * @property {string} [pending] The id of its photo, until that is prepared.
  * @property {number} typedAt
  * @property {number} order
  * @property {Tried} [tried] From before the first try that the server may have taken.

@@ -1,8 +1,11 @@
 // Every sentence by which people judge who has heard what. None says more than the node did.
 /** @import {Model} from "./model.js" */
-/** @import {Confirmed, Entry, Fate, Line, Note, Presence, Roll, Tally, Typed, Verdict} from "./types.js" */
+/** @import {Outbox} from "./outbox.js" */
+/** @import {Confirmed, Fate, Line, Note, Presence, Roll, Standing, Tally, Typed, Verdict} from "./types.js" */
+import { meaning } from "./reasons.js";
 
 const MOST_NAMES = 12;
+const MOST_QUOTED = 200;
 /** "All" needs no names, unless they are so few that somebody may have expected more. */
 const FEW = 5;
 const CLOCK = new Intl.DateTimeFormat(undefined, { timeStyle: "short", hourCycle: "h23" });
@@ -143,7 +146,11 @@ function outcome(fate, model) {
         ? { tone: "plain", text: "Waiting for everyone…" }
         : { tone: "warn", text: "Not confirmed", detail: "Nothing is known yet of who has it." };
     case "refused":
-      return { tone: "bad", text: "Refused: nobody got it", detail: sentence(fate.reason) };
+      return {
+        tone: "bad",
+        text: "Refused: nobody got it",
+        detail: sentence(meaning(fate.reason)),
+      };
     case "forgotten":
       return {
         tone: "bad",
@@ -200,17 +207,14 @@ function confirmed({ result, reached, missing, sure }, node) {
  * Of a line that the node has not delivered.
  * @param {Typed} line
  * @param {Model} model
- * @param {Entry | undefined} twin A saved line that may be this one.
+ * @param {Outbox} outbox
  * @returns {Verdict}
  */
-export function unsent(line, model, twin) {
-  if (!line.tried) {
-    return {
-      tone: "warn",
-      text: "Not sent yet",
-      detail: "It waits on this phone, and goes when it can.",
-    };
-  }
+export function unsent(line, model, outbox) {
+  const failure = outbox.photoFailure(line);
+  if (failure) return { tone: "bad", text: "Not sent", detail: failure };
+  if (!line.tried) return { tone: "warn", text: "Not sent yet", detail: wait(line, model) };
+  const twin = outbox.twinOf(line);
   const fate = line.fate ?? { result: "sending" };
   if (twin) {
     return {
@@ -222,6 +226,17 @@ export function unsent(line, model, twin) {
   return line.fate && model.rooms.get(line.group)?.presence?.phase === "rekeying"
     ? { tone: "warn", text: "Held for the new key…" }
     : { tone: "plain", text: "Sending: not confirmed yet…" };
+}
+
+/**
+ * @param {Typed} line
+ * @param {Model} model
+ */
+function wait({ group, pending }, model) {
+  if (pending) return "Its photo is being prepared.";
+  return model.isCurrent && !model.canSend(group)
+    ? `It waits on this phone, and goes only once you are in ${group}.`
+    : "It waits on this phone, and goes when it can.";
 }
 
 /**
@@ -262,7 +277,7 @@ export function happening({ kind, devices, quote }) {
       return {
         tone: "bad",
         text: "The node cannot keep lines, so late ones will not come:",
-        detail: quote,
+        detail: `${meaning(quote ?? "")}.`,
       };
     case "forgery":
       return quote === undefined
@@ -270,7 +285,11 @@ export function happening({ kind, devices, quote }) {
             tone: "bad",
             text: `Forgery: ${who} disowns an earlier message. Trust no unproved name.`,
           }
-        : { tone: "bad", text: `Forgery: ${who} did not send this:`, detail: quote.slice(0, 200) };
+        : {
+            tone: "bad",
+            text: `Forgery: ${who} did not send this:`,
+            detail: quote.length > MOST_QUOTED ? `${quote.slice(0, MOST_QUOTED)}…` : quote,
+          };
     case "disorder":
       return {
         tone: "bad",
@@ -316,16 +335,26 @@ const TROUBLES = {
 /**
  * @param {Model} model
  * @param {string} group
+ * @param {Standing} standing
  * @returns {Verdict}
  */
-export function audience(model, group) {
+export function audience(model, group, standing) {
   const presence = model.rooms.get(group)?.presence;
   const trouble = TROUBLES[model.link] ?? TROUBLES[model.health];
   if (trouble) return trouble;
   if (!group) return { tone: "plain", text: "You are in no group" };
+  if (standing === "joining") return { tone: "plain", text: `Joining ${group}…` };
+  if (standing === "unoffered") {
+    return {
+      tone: "bad",
+      text: `This page does not offer you ${group}`,
+      detail: "Nobody there can hear you. Choose another group, or ask the operator.",
+    };
+  }
   switch (presence?.phase) {
     case undefined:
     case "offered":
+      if (standing === "in") return looking(group);
       return {
         tone: "plain",
         text: `You are not in ${group}`,
@@ -335,14 +364,10 @@ export function audience(model, group) {
       return {
         tone: "bad",
         text: `You are out of ${presence.group}`,
-        detail: `The node says: ${presence.reason}.`,
+        detail: sentence(meaning(presence.reason)),
       };
     case "joining":
-      return {
-        tone: "warn",
-        text: `Looking for ${presence.group}…`,
-        detail: "Nobody can hear you yet.",
-      };
+      return looking(group);
     case "rekeying":
       return {
         tone: "warn",
@@ -352,6 +377,14 @@ export function audience(model, group) {
     case "open":
       return hearers(presence, model.hello?.node ?? "");
   }
+}
+
+/**
+ * @param {string} group
+ * @returns {Verdict}
+ */
+function looking(group) {
+  return { tone: "warn", text: `Looking for ${group}…`, detail: "Nobody can hear you yet." };
 }
 
 /**

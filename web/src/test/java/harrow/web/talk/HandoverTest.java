@@ -50,7 +50,7 @@ class HandoverTest {
     Feed feed = new Feed(() -> {});
     Room room = new Room("ops", feed, new Posts(feed), client.keeping(), Runnable::run);
     Typed typed = new Typed("12345678", feed.run(), 0, "ops", text, false, 2, new byte[0]);
-    new Handover(client, Duration.ZERO, Runnable::run, () -> now)
+    new Handover(client, Duration.ZERO, Runnable::run, () -> now, _ -> {})
         .send(room, new Post(Person.OPERATOR, typed.id(), "ops"), typed);
   }
 }
