@@ -2,6 +2,7 @@ package harrow.node;
 
 import harrow.protocol.api.Event;
 import java.io.PrintStream;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 
@@ -24,6 +25,10 @@ public final class Log {
   /** See {@link Spool#drain}. */
   public void drain() {
     out.drain();
+  }
+
+  void drain(Duration timeLeft) {
+    out.drain(timeLeft);
   }
 
   /** Names come from other devices, and must not forge a line or drive a terminal. */

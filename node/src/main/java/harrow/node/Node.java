@@ -132,7 +132,7 @@ public final class Node {
           names.follow(peer -> seek(loop, switchboard.protocol(), peer, settings));
           try {
             loop.run();
-            store.finish();
+            store.finish(termination.timeLeft().minus(StateDirectory.CLOSING));
             if (!clients.hasStopped()) {
               log.info("stopping once clients have read the rest: clients=" + clients.clients());
               tcp.close();
@@ -150,7 +150,7 @@ public final class Node {
         }
       }
       log.info("stopped");
-      log.drain();
+      log.drain(termination.timeLeft());
       termination.succeed();
     }
   }

@@ -1,6 +1,7 @@
 package harrow.node;
 
 import java.io.PrintStream;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -14,6 +15,7 @@ public final class Spool {
   private static final int MOST_BYTES = 1 << 20;
 
   private static final int DRAIN_MS = 1000;
+  private static final int LEAST_DRAIN_MS = 50;
 
   private final PrintStream out;
   private final Semaphore room = new Semaphore(MOST_BYTES);
@@ -43,8 +45,12 @@ public final class Spool {
 
   /** Gives what is queued a moment to go out, before the process ends. */
   public void drain() {
+    drain(Duration.ofMillis(DRAIN_MS));
+  }
+
+  void drain(Duration timeLeft) {
     CompletableFuture.runAsync(() -> {}, writer)
-        .completeOnTimeout(null, DRAIN_MS, TimeUnit.MILLISECONDS)
+        .completeOnTimeout(null, Math.clamp(timeLeft.toMillis(), LEAST_DRAIN_MS, DRAIN_MS), TimeUnit.MILLISECONDS)
         .join();
   }
 }

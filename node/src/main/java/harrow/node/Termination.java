@@ -1,5 +1,6 @@
 package harrow.node;
 
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -9,9 +10,13 @@ final class Termination implements AutoCloseable {
   /** A leave ends within 5 s by itself. This is for a node that is stuck, say on its disk. */
   private static final int PATIENCE_S = 8;
 
+  /** A stop is promised within 5 s, and the JVM needs the rest to exit. */
+  private static final Duration STOP = Duration.ofMillis(4850);
+
   private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
   private boolean succeeded;
   private volatile boolean prolonged;
+  private volatile long signalledNs;
 
   private @Nullable Runnable stop;
 
@@ -30,6 +35,7 @@ final class Termination implements AutoCloseable {
 
   /** It halts, since the JVM would otherwise report death by the signal. */
   private synchronized void onExit() {
+    signalledNs = System.nanoTime();
     if (stop != null) {
       stop.run();
     }
@@ -46,6 +52,11 @@ final class Termination implements AutoCloseable {
       }
     } while (prolonged && !ended.isDone());
     return ended.getNow(false);
+  }
+
+  /** What is left of the time that a stop may take. It can be negative. */
+  Duration timeLeft() {
+    return STOP.minusNanos(System.nanoTime() - signalledNs);
   }
 
   /** The node is not stuck: a client is still reading what it is owed. */

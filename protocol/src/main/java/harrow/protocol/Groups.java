@@ -32,6 +32,7 @@ final class Groups {
   private final Links links;
   private final Runnable onChange;
   private final ArrayList<Group> groups = new ArrayList<>();
+  private final Map<String, Group> byName = new HashMap<>();
 
   /** The groups that were left in this poll. */
   private final List<String> ended = new ArrayList<>();
@@ -54,12 +55,7 @@ final class Groups {
   }
 
   @Nullable Group find(String name) {
-    for (Group group : groups) {
-      if (group.name().equals(name)) {
-        return group;
-      }
-    }
-    return null;
+    return byName.get(name);
   }
 
   void requireGranted(String name) {
@@ -82,6 +78,7 @@ final class Groups {
     }
     Group group = membership.get();
     groups.add(group);
+    byName.put(name, group);
     onChanged();
     greetPeers(group);
   }
@@ -135,6 +132,7 @@ final class Groups {
   /** Polls the groups that are due, and returns whether any did more than pass messages on. */
   boolean poll() {
     boolean steered = false;
+    int before = groups.size();
     List<Group> order = favoursKeys ? keysFirst() : groups;
     for (int i = 0; i < order.size(); i++) {
       Group group = order.get(i);
@@ -147,9 +145,13 @@ final class Groups {
         ended.add(group.name());
         order.remove(i--);
         groups.remove(group);
-        byView.values().remove(group);
-        onChanged();
+        byName.remove(group.name());
       }
+    }
+    // This walks every group, and at a stop they all end together.
+    if (groups.size() < before) {
+      byView.values().removeIf(group -> !group.equals(find(group.name())));
+      onChanged();
     }
     return steered;
   }

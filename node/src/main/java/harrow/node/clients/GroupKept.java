@@ -219,6 +219,10 @@ final class GroupKept {
     onChanged();
   }
 
+  void giveUp() {
+    inquiries.values().forEach(Inquiry::onStopped);
+  }
+
   private void warnClients() {
     if (!(desk.outputs.failureOf(group) instanceof String reason)) {
       warned.clear();

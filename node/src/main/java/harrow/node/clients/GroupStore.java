@@ -300,6 +300,12 @@ final class GroupStore {
     kept.sends.dismiss(gone);
   }
 
+  /** The node waits no longer for its disk, so whatever is still open is answered now. */
+  void giveUp() {
+    queue.giveUpAll(Switchboard.STOPPING);
+    kept.giveUp();
+  }
+
   /** Does what is due, and returns when more will be. */
   long advance(long nowUs) {
     if (membership == 0) {

@@ -60,6 +60,19 @@ abstract class Inquiry<T> extends PageFeed<T> {
     end();
   }
 
+  /** A subscription ends with its connection, and its client may take it up at the next. */
+  boolean isSubscription() {
+    return false;
+  }
+
+  /** The node reads its disk no more. */
+  void onStopped() {
+    if (!isSubscription()) {
+      onFailure(Switchboard.STOPPING);
+    }
+    end();
+  }
+
   /** Lists all that is held, by time. */
   static final class Log extends Inquiry<PostReader.Page<PostReader.Moment>> {
     private PostReader.Moment next = PostReader.Moment.START;
@@ -106,6 +119,11 @@ abstract class Inquiry<T> extends PageFeed<T> {
     Follow(StoreDesk desk, Session session, KeptRequest.Follow request) {
       super(desk, session, request);
       cursor = request.after();
+    }
+
+    @Override
+    boolean isSubscription() {
+      return true;
     }
 
     @Override
@@ -157,6 +175,11 @@ abstract class Inquiry<T> extends PageFeed<T> {
     Tallies(StoreDesk desk, Session session, KeptRequest.Receipts request) {
       super(desk, session, request);
       this.request = request;
+    }
+
+    @Override
+    boolean isSubscription() {
+      return request.follow();
     }
 
     @Override

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One client, from {@link Switchboard#connect} to {@link Switchboard#disconnect}. */
@@ -29,7 +30,8 @@ public final class Session {
   /** The size of the sends that they are owed for. */
   long payloadBytes;
 
-  boolean awaitsDisk;
+  /** While a request waits for the disk, the answer that it gets if the node stops first. */
+  private @Nullable Notice unlessSaved;
 
   /** Its inquiries and watches that have yet to tell what the disk holds. */
   private final Set<PageFeed<?>> awaited = new HashSet<>();
@@ -40,7 +42,7 @@ public final class Session {
   }
 
   /** Whether some send of this client has had no outcome yet. */
-  public boolean awaitsOutcomes() {
+  boolean awaitsOutcomes() {
     return owedBytes > 0;
   }
 
@@ -57,7 +59,31 @@ public final class Session {
    * Whether its revocation is being saved. Its later requests wait, so answers keep their order.
    */
   public boolean awaitsDisk() {
-    return awaitsDisk;
+    return unlessSaved != null;
+  }
+
+  /** Returns where the answer goes. One that comes after {@link #giveUpOnDisk} is dropped. */
+  Consumer<Notice> awaitDisk(Notice otherwise) {
+    unlessSaved = otherwise;
+    return this::answer;
+  }
+
+  void giveUpOnDisk() {
+    if (unlessSaved != null) {
+      answer(unlessSaved);
+    }
+  }
+
+  private void answer(Notice answer) {
+    if (awaitsDisk()) {
+      unlessSaved = null;
+      tell(answer);
+    }
+  }
+
+  /** Whether any of its requests is still open. */
+  public boolean isOwedAnAnswer() {
+    return awaitsOutcomes() || awaitsAnswers() || awaitsDisk();
   }
 
   /** Whether it has named a consumer, and has yet to acknowledge something that it was told. */

@@ -22,6 +22,7 @@ final class StoreJobs {
   private final Map<String, Long> inboundByGroup = new HashMap<>();
   private long inboundBytes;
   private int openWrites;
+  private int abandonedWrites;
 
   StoreJobs(Store store, Runnable wake) {
     this.store = store;
@@ -76,6 +77,15 @@ final class StoreJobs {
           wake.run();
           done.accept(answer);
         });
+  }
+
+  /** Counts the writes that the disk still has, and whose clients have stopped waiting. */
+  void countAbandoned(int change) {
+    abandonedWrites += change;
+  }
+
+  boolean hasAbandonedWrites() {
+    return abandonedWrites > 0;
   }
 
   boolean hasOpenWrites() {

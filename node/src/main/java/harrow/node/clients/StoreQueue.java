@@ -32,8 +32,11 @@ import org.jspecify.annotations.Nullable;
 final class StoreQueue {
   static final String DISK_HANGS = "this node's disk is not answering";
 
-  /** The disk has this long however short the hold: ten times what opening the store takes. */
-  private static final long LEAST_DISK_US = 5 * SECOND;
+  /**
+   * A write that takes longer shows that the disk is overdue: it is ten times what opening the
+   * store takes. One with a hold of 0 has asked for no deadline at the disk, and waits that long.
+   */
+  private static final long DISK_US = 5 * SECOND;
 
   /** A put, a claim, a release, a kept send or a piece of a file. */
   interface Write<T> {
@@ -72,8 +75,11 @@ final class StoreQueue {
     Send send;
     long expiresUs;
 
-    /** When the disk has had its time, by {@link WatchedStore#runningUs}. */
-    long diskDueUs;
+    /** When it went to the disk, by {@link WatchedStore#runningUs}, and how long it had left. */
+    long startedUs;
+
+    long patienceUs;
+    boolean isOverdue;
 
     Runnable start = () -> {};
     @Nullable Write<?> write;
@@ -148,9 +154,9 @@ final class StoreQueue {
     }
   }
 
-  /** A disk that is overdue gets nothing more, since nothing else would bound its queue. */
+  /** A disk that is behind gets nothing more, since nothing else would bound its queue. */
   void startAll() {
-    if (unstarted.isEmpty() || desk.isDiskOverdue()) {
+    if (unstarted.isEmpty() || isDiskBehind()) {
       return;
     }
     Set<Lane> blocked = new HashSet<>();
@@ -166,15 +172,27 @@ final class StoreQueue {
     for (Entry entry : ready) {
       unstarted.remove(entry);
       atDisk.add(entry);
-      entry.expiresUs = Math.max(entry.expiresUs, desk.nowUs() + LEAST_DISK_US);
-      entry.diskDueUs = desk.store.runningUs() + LEAST_DISK_US;
+      entry.expiresUs = entry.send.holdMs() == 0 ? desk.nowUs() + DISK_US : entry.expiresUs;
+      entry.startedUs = desk.store.runningUs();
+      entry.patienceUs = Math.min(DISK_US, entry.expiresUs - desk.nowUs());
       entry.start.run();
     }
   }
 
+  private boolean isDiskBehind() {
+    return desk.jobs.hasAbandonedWrites() || desk.isDiskOverdue();
+  }
+
+  private long atDiskUs(Entry entry) {
+    return desk.store.runningUs() - entry.startedUs;
+  }
+
   private <T> void onAnswer(Entry entry, Write<T> write, Store.Answer<T> answer) {
     if (!atDisk.remove(entry)) {
-      desk.countOverdue(-1);
+      desk.jobs.countAbandoned(-1);
+      if (entry.isOverdue) {
+        desk.countOverdue(-1);
+      }
       answer.match(write::onStoredLate, _ -> {});
       desk.jobs.tell(group, Replica::announce);
       return;
@@ -216,7 +234,8 @@ final class StoreQueue {
       return firstExpiryUs;
     }
     for (Entry entry : atDisk) {
-      long leftUs = desk.store.hangs() ? 0 : entry.diskDueUs - desk.store.runningUs();
+      // Time for which the whole node stood still is not held against its disk.
+      long leftUs = desk.store.hangs() ? 0 : entry.patienceUs - atDiskUs(entry);
       entry.expiresUs = leftUs > 0 ? Math.max(entry.expiresUs, nowUs + leftUs) : entry.expiresUs;
     }
     Predicate<Entry> due = entry -> entry.expiresUs <= nowUs;
@@ -229,7 +248,7 @@ final class StoreQueue {
         unstarted,
         due,
         entry ->
-            !desk.isDiskOverdue() && entry.obstacle() instanceof String obstacle
+            !isDiskBehind() && entry.obstacle() instanceof String obstacle
                 ? "hold_ms passed before " + obstacle
                 : hangs);
     firstExpiryUs =
@@ -246,6 +265,12 @@ final class StoreQueue {
     giveUp(unstarted, entry -> gone.test(entry.session), reason);
   }
 
+  /** Answers every request. What the disk has begun may yet be saved, and so ends unknown. */
+  void giveUpAll(String reason) {
+    dismiss(_ -> true, reason);
+    giveUp(atDisk, _ -> true, reason);
+  }
+
   private void giveUp(SequencedSet<Entry> stage, Predicate<Entry> which, String reason) {
     giveUp(stage, which, _ -> reason);
   }
@@ -257,7 +282,7 @@ final class StoreQueue {
       boolean isSaved = outgoing.contains(entry);
       if (stage.remove(entry)) {
         if (started) {
-          desk.countOverdue(1);
+          abandon(entry);
         }
         fail(
             entry,
@@ -265,6 +290,15 @@ final class StoreQueue {
             !isSaved && entry.write != null && !entry.write.abandon(started));
         leaveLane(entry);
       }
+    }
+  }
+
+  /** A client's short hold is no reason to tell the others that the disk has failed. */
+  private void abandon(Entry entry) {
+    desk.jobs.countAbandoned(1);
+    entry.isOverdue = atDiskUs(entry) >= DISK_US;
+    if (entry.isOverdue) {
+      desk.countOverdue(1);
     }
   }
 

@@ -59,7 +59,9 @@ final class StoreRequests {
   }
 
   private void inquire(Inquiry<?> inquiry) {
-    if (desk.pages.admit(inquiry) instanceof String reason) {
+    if (desk.switchboard.hasStopped()) {
+      inquiry.onStopped();
+    } else if (desk.pages.admit(inquiry) instanceof String reason) {
       inquiry.session.tell(new Notice.Rejected(reason, inquiry.group, inquiry.ref));
     } else {
       desk.engage(inquiry.group).kept.inquire(inquiry);

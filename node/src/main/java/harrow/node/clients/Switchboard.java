@@ -46,27 +46,17 @@ public final class Switchboard {
   static final String STOPPING = "the node is stopping";
   private static final String NOT_JOINED = "this client has not joined ";
 
-  /** Of the 5 s in which a node must be gone, the rest is for its clients and its own end. */
-  private static final long STOP_US = 4_500_000;
-
-  /**
-   * Wills may take this much of that time before the leaves begin: two round trips by satellite.
-   */
-  private static final long WILLS_US = 1_500_000;
-
   private final Map<String, Seat> seats = new LinkedHashMap<>();
   private final List<Session> sessions = new ArrayList<>();
   private final Sends sends = new Sends(this::review);
   private final Returns returns;
   private final Protocol protocol;
   private final Disk disk;
+  private final Shutdown shutdown;
   private long lastSessionId;
   private @Nullable StoreDesk store;
   private ToLongFunction<String> keepChatS = _ -> 0;
   private Reloader reloader = (_, failed) -> failed.accept("this node has no credential on disk");
-  private boolean stopping;
-  private boolean leaving;
-  private long stoppedAtUs;
 
   /** Seats are looked at only when something has changed for them, not on every cycle. */
   private long tendAtUs = Long.MAX_VALUE;
@@ -85,6 +75,7 @@ public final class Switchboard {
     this.disk = disk;
     protocol = start.apply(new Listeners(this::hear, this::hasRoom));
     returns = new Returns(protocol);
+    shutdown = new Shutdown(protocol, seats.values(), sessions);
   }
 
   /**
@@ -161,42 +152,24 @@ public final class Switchboard {
     if (store != null) {
       store.advance(nowUs);
     }
-    if (stopping && !leaving) {
-      nextUs = Math.min(nextUs, leaveOnceSettled(nowUs));
-    }
     if (tendAtUs <= nowUs) {
       tendSeats(nowUs);
     }
     nextUs = Math.min(nextUs, protocol.advance(nowUs));
+    nextUs = Math.min(nextUs, shutdown.advance(nowUs));
     long ownUs = store == null ? tendAtUs : Math.min(tendAtUs, store.dueUs());
     return Math.min(nextUs, Math.max(nowUs, ownUs));
   }
 
   /** Leaves every group politely, and joins no more. Advance until {@link #hasStopped}. */
   public void stop(long nowUs) {
-    stopping = true;
-    stoppedAtUs = nowUs;
-    if (store != null) {
-      store.stop(nowUs);
-    }
-    leaveOnceSettled(nowUs);
+    shutdown.begin(nowUs, store);
+    var _ = shutdown.advance(nowUs);
   }
 
-  /** Returns when the wills' time is up, if the node is still waiting for them. */
-  private long leaveOnceSettled(long nowUs) {
-    if (store != null && !store.isSettled() && nowUs < stoppedAtUs + WILLS_US) {
-      return stoppedAtUs + WILLS_US;
-    }
-    leaving = true;
-    for (Seat seat : seats.values()) {
-      seat.vacate(nowUs, "shutdown");
-    }
-    protocol.endLeavesBy(stoppedAtUs + STOP_US);
-    return Long.MAX_VALUE;
-  }
-
+  /** Whether every group has said {@code left}, and every request has had its answer. */
   public boolean hasStopped() {
-    return leaving && seats.values().stream().allMatch(Seat::isIdle);
+    return shutdown.isOver();
   }
 
   private void report(long nowUs, Session session, boolean withGroups) {
@@ -211,8 +184,8 @@ public final class Switchboard {
     String group = request.group();
     reviewStore(nowUs);
     Seat seat = seat(group);
-    if (stopping || seat.holds(session)) {
-      String reason = stopping ? STOPPING : "this client has already joined " + group;
+    if (shutdown.hasBegun() || seat.holds(session)) {
+      String reason = shutdown.hasBegun() ? STOPPING : "this client has already joined " + group;
       session.tell(new Notice.Rejected(reason, group, null));
     } else {
       session.wantKept(group, request.kept());
@@ -277,7 +250,7 @@ public final class Switchboard {
     Seat seat = seats.get(group);
     int size = send.payload().bytes().length;
     if (seat == null || !seat.holds(session)) {
-      sends.refuse(group, send, stopping ? STOPPING : "join " + group + " before sending to it");
+      sends.refuse(group, send, shutdown.hasBegun() ? STOPPING : "join " + group + " before sending to it");
     } else if (size > Payload.MAX_BYTES) {
       sends.refuse(
           group, send, "the payload is " + size + " bytes; the limit is " + Payload.MAX_BYTES);
@@ -344,20 +317,20 @@ public final class Switchboard {
   }
 
   private void tellOnceSaved(Session session, Notice success, Notice failure) {
-    session.awaitsDisk = true;
-    disk.whenSaved(saved -> resume(session, saved ? success : failure));
+    Consumer<Notice> answer = session.awaitDisk(failure);
+    disk.whenSaved(saved -> answer.accept(saved ? success : failure));
   }
 
   private void reload(Session session, @Nullable String ref) {
-    session.awaitsDisk = true;
+    Notice stopped = new Notice.Rejected(STOPPING, null, ref);
+    if (hasStopped()) {
+      session.tell(stopped);
+      return;
+    }
+    Consumer<Notice> answer = session.awaitDisk(stopped);
     reloader.reload(
-        grants -> resume(session, new Notice.Reloaded(ref, grants)),
-        reason -> resume(session, new Notice.Rejected(reason, null, ref)));
-  }
-
-  private static void resume(Session session, Notice answer) {
-    session.awaitsDisk = false;
-    session.tell(answer);
+        grants -> answer.accept(new Notice.Reloaded(ref, grants)),
+        reason -> answer.accept(new Notice.Rejected(reason, null, ref)));
   }
 
   private void revoke(long nowUs, Session session, byte[] statement) {

@@ -73,7 +73,6 @@ final class Connection implements Outlet, Lines.Sink {
   private boolean hasAnsweredAll;
   private boolean handedOver;
   private boolean readOn;
-  private boolean pausedForDisk;
 
   /** What is left of the backlog with which it began to finish. Later answers prolong nothing. */
   private long owedBytes = Long.MAX_VALUE;
@@ -173,7 +172,6 @@ final class Connection implements Outlet, Lines.Sink {
         }
         lines.serve(() -> hasRoom() && !session.awaitsDisk());
       } while (servedBytes > beforeBytes && servedBytes < untilBytes);
-      pausedForDisk = session.awaitsDisk();
       respite.refused(nowUs, refusals, switchboard.protocol().pressure());
     } catch (IOException _) {
       broken = true;
@@ -237,7 +235,7 @@ final class Connection implements Outlet, Lines.Sink {
   }
 
   /**
-   * The node has left its groups, so the connection ends when the client has all that is queued.
+   * The node has stopped, so the connection ends when the client has all that is queued.
    */
   void finish(long nowUs) {
     acksEndUs = Math.min(nowUs + LAST_ACK_US, graceEndsUs);
@@ -249,7 +247,7 @@ final class Connection implements Outlet, Lines.Sink {
 
   /** Answers all that waits in the socket, whatever the client's respite or its turn. */
   private void answerWaiting() {
-    serveWaiting(() -> hasRoom() && !session.awaitsDisk());
+    serveWaiting(this::hasRoom);
   }
 
   private void serveWaiting(BooleanSupplier wanted) {
@@ -314,29 +312,16 @@ final class Connection implements Outlet, Lines.Sink {
         || nowUs >= closeByUs
         || isServed(nowUs)
         || (finishing && nowUs >= stalledAtUs)
-        || (inputEnded
-            && outbox.bytes() == 0
-            && !session.awaitsOutcomes()
-            && !session.awaitsAnswers()
-            && !session.awaitsDisk());
+        || (inputEnded && outbox.bytes() == 0 && !session.isOwedAnAnswer());
   }
 
   boolean awaitsAcks(long nowUs) {
     return nowUs < acksEndUs && !inputEnded && session.owesAcks();
   }
 
-  /** Whether a stopped node owes it nothing more. A send may still be at the store's disk. */
+  /** Whether a stopped node owes it nothing more. */
   private boolean isServed(long nowUs) {
-    return finishing
-        && outbox.bytes() == 0
-        && !isBehindDisk()
-        && !awaitsAcks(nowUs)
-        && (!session.awaitsOutcomes() || nowUs >= graceEndsUs);
-  }
-
-  /** Whether a revocation, or the requests that came behind it, have yet to be answered. */
-  private boolean isBehindDisk() {
-    return pausedForDisk && (session.awaitsDisk() || lines.isWaiting());
+    return finishing && outbox.bytes() == 0 && !awaitsAcks(nowUs);
   }
 
   void close(long nowUs) throws IOException {

@@ -61,6 +61,9 @@ public final class StateDirectory implements Closeable {
 
   private static final Duration LEAST = Duration.ofMillis(100);
 
+  /** The most that {@link #close} takes once a stop's time for the disk is up. */
+  public static final Duration CLOSING = LEAST.multipliedBy(2);
+
   private final Path directory;
   private final Path file;
   private final Consumer<String> warn;

@@ -44,8 +44,8 @@ public final class StoreThread implements Store, AutoCloseable {
 
   private static final long KEEP_TIME_US = 600 * SECOND;
 
-  /** What a stopping node can spare of its 5 s. */
-  private static final Duration CLOSING = Duration.ofMillis(300);
+  /** The last jobs have this long at most, which is enough for a sync of a slow card. */
+  private static final Duration CLOSING = Duration.ofSeconds(1);
 
   /** A failing disk is tried again and again, and each line about it is logged only this often. */
   private static final long WARN_AGAIN_US = 600 * SECOND;
@@ -124,20 +124,20 @@ public final class StoreThread implements Store, AutoCloseable {
 
   @Override
   public void close() {
-    finish();
+    finish(CLOSING);
   }
 
   /**
    * Does the jobs that are waiting, unless the disk hangs, and no more. What was answered is safe
    * anyway.
    */
-  public void finish() {
+  public void finish(Duration timeLeft) {
     boolean wasClosed = closed;
     closed = true;
     if (thread != null && !wasClosed) {
       jobs.add(new Job<>(false, _ -> true, _ -> {}));
       try {
-        thread.join(CLOSING);
+        thread.join(Math.clamp(timeLeft.toMillis(), 1, CLOSING.toMillis()));
       } catch (InterruptedException _) {
         Thread.currentThread().interrupt();
       }

@@ -258,6 +258,47 @@ class HungDiskTest {
     assertThat(pair.ana.stores().getFirst().keptMessages()).isOne();
   }
 
+  @Test
+  void aShortHoldCountsAtTheDiskTooAndAlarmsNobodyElse() {
+    put("hasty", 1000);
+    pair.runFor(1100 * MS);
+    assertThat(told()).containsExactly("hasty Unknown");
+
+    int waiting = jobs.size();
+    put("next", 30_000);
+    pair.runFor(100 * MS);
+    assertThat(jobs).hasSize(waiting);
+    hangs = false;
+    pair.runFor(SECOND);
+    assertThat(told()).contains("next Stable").doesNotContain("hasty stored", "watch failed");
+  }
+
+  @Test
+  void aStopIsOverInTimeAndOnlyOnceEachRequestHasItsOneAnswer() {
+    pair.runFor(3 * SECOND);
+    put("syncing", 30_000);
+    ask(new KeptRequest.Keep(new Request.Send(GROUP, "queued", text("v")), 60, "", null));
+    send("behind", 30_000);
+    ask(new KeptRequest.Log(GROUP, "log"));
+    pair.runFor(100 * MS);
+    long beganUs = pair.nowUs;
+    pair.ana.stop(beganUs);
+    pair.runUntil(pair.ana::hasStopped);
+
+    assertThat(pair.nowUs - beganUs).isLessThan(5 * SECOND);
+    assertThat(told())
+        .filteredOn(each -> !each.equals("watch failed"))
+        .containsExactlyInAnyOrder("syncing Unknown", "queued Refused", "behind Refused");
+    assertThat(ana.all(Notice.Left.class)).hasSize(1);
+    assertThat(ana.all(Notice.Rejected.class)).map(Notice.Rejected::ref).containsExactly("log");
+
+    ana.heard.clear();
+    hangs = false;
+    pair.runFor(SECOND);
+    assertThat(ana.heard).as("second answers").isEmpty();
+    assertThat(pair.ana.stores().getFirst().keptMessages()).as("what was refused").isZero();
+  }
+
   private void waitOutTheDefaultHold() {
     for (long ms = 0; ms <= Request.Send.DEFAULT_HOLD_MS; ms += 1000) {
       pair.runFor(SECOND);

@@ -71,6 +71,21 @@ class SlowDiskTest {
     assertThat(served.clients.hasStopped()).isTrue();
   }
 
+  @Test
+  void andAnswersOnceIfTheDiskNeverDoes() throws IOException {
+    served.clients.stop(nowUs);
+    while (nowUs < 5_000_000) {
+      run();
+    }
+    saving.getFirst().accept(true);
+    run();
+
+    assertThat(heard(operator))
+        .containsSubsequence("could not save it", "\"event\":\"status\"")
+        .doesNotContain("{\"event\":\"revoked\"}");
+    assertThat(served.clients.hasStopped()).isTrue();
+  }
+
   private void run() throws IOException {
     for (int cycle = 0; cycle < 10; cycle++, nowUs += 1000) {
       served.cycle(nowUs);

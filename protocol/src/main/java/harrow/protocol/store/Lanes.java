@@ -58,30 +58,38 @@ final class Lanes {
     /** See {@link harrow.protocol.api.Bulk#send}. */
     void send(int topic, List<byte[]> pieces) {
       if (!Piece.standsAlone(topic)) {
-        byTopic.remove(topic);
+        withdraw(topic);
         int taken = pieces.size() == 1 ? 1 : Math.clamp(roomFor(link), 1, pieces.size());
         byTopic.put(topic, new ArrayDeque<>(pieces.subList(0, taken)));
+        count(taken);
       } else if (roomFor(link) > 0) {
         byTopic.computeIfAbsent(topic, _ -> new ArrayDeque<>()).addAll(pieces);
+        count(pieces.size());
       }
       busy.add(this);
       station.agenda.soon();
     }
 
     void withdraw(int topic) {
-      byTopic.remove(topic);
+      if (byTopic.remove(topic) instanceof ArrayDeque<byte[]> pieces) {
+        count(-pieces.size());
+      }
     }
 
     void close() {
       busy.remove(this);
+      List.copyOf(byTopic.keySet()).forEach(this::withdraw);
       if (users.merge(link, -1, Integer::sum) == 0) {
         users.remove(link);
         paces.remove(link);
       }
     }
 
-    private int queued() {
-      return byTopic.values().stream().mapToInt(ArrayDeque::size).sum();
+    private void count(int pieces) {
+      queued += pieces;
+      if (queuedByLink.merge(link, pieces, Integer::sum) == 0) {
+        queuedByLink.remove(link);
+      }
     }
   }
 
@@ -90,6 +98,8 @@ final class Lanes {
   private final Set<Lane> busy = new LinkedHashSet<>();
   private final Map<Link, Integer> users = new HashMap<>();
   private final Map<Link, Scavenger> paces = new HashMap<>();
+  private final Map<Link, Integer> queuedByLink = new HashMap<>();
+  private int queued;
   private long lastId;
   private int turn;
 
@@ -132,13 +142,8 @@ final class Lanes {
   }
 
   private int roomFor(Link link) {
-    int atLink = MAX_LINK_PIECES;
-    int atNode = MAX_NODE_PIECES;
-    for (Lane lane : busy) {
-      atLink -= lane.link.equals(link) ? lane.queued() : 0;
-      atNode -= lane.queued();
-    }
-    return Math.min(atLink, atNode);
+    return Math.min(
+        MAX_LINK_PIECES - queuedByLink.getOrDefault(link, 0), MAX_NODE_PIECES - queued);
   }
 
   private boolean sendOne(Lane lane) {
@@ -153,6 +158,7 @@ final class Lanes {
     }
     ArrayDeque<byte[]> first = lane.byTopic.firstEntry().getValue();
     byte[] piece = first.remove();
+    lane.count(-1);
     new StoreFrame(lane.group, piece).sendTo(link);
     if (link.isFar()) {
       paces
