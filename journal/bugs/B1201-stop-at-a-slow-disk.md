@@ -8,4 +8,6 @@
 
 **What failed.** Giving those up once the node had left its groups passed a simulated test, but real processes still gave no outcome. That was not traced, and the change was not kept.
 
-**Test.** None.
+**Fix.** A stop is over only when every request has been answered; see [endings](../endings.md).
+
+**Test.** `HungDiskTest.aStopIsOverInTimeAndOnlyOnceEachRequestHasItsOneAnswer`.

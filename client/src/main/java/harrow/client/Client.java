@@ -366,6 +366,8 @@ public final class Client implements AutoCloseable {
     positions.note(event);
     if (event instanceof Event.Left left) {
       keeping.onLeft(left.group());
+    } else if (event instanceof Event.Disconnected && !isClosed()) {
+      keeping.onDisconnected();
     }
     call(() -> listener.accept(event));
   }

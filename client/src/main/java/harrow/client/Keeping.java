@@ -39,6 +39,7 @@ public final class Keeping {
 
   private final Supplier<Session> session;
   private final Sender sender;
+  private final Path socket;
   private final Backlog backlog;
   private final Consumer<Runnable> callbacks;
   private final Replacements replacements = new Replacements();
@@ -48,9 +49,12 @@ public final class Keeping {
   private final Map<String, KeptConsumer> consumers = new ConcurrentHashMap<>();
   private final Set<Standing> standing = ConcurrentHashMap.newKeySet();
   private final Set<Follower> followers = ConcurrentHashMap.newKeySet();
+  private volatile Path lateAcks = LateAcks.usualDirectory();
+  private volatile boolean isConnected = true;
 
   Keeping(Path socket, Supplier<Session> session, Sender sender, Consumer<Runnable> callbacks) {
     backlog = new Backlog(socket, this::afterAnAnswer, this::tell);
+    this.socket = socket;
     this.session = session;
     this.sender = sender;
     this.callbacks = callbacks;
@@ -119,7 +123,18 @@ public final class Keeping {
             consumer,
             (event, acknowledge) ->
                 handling.run(() -> callbacks.accept(() -> listener.accept(event, acknowledge))),
-            request -> session.get().say(request)));
+            request -> session.get().say(request),
+            () -> !isConnected || backlog.hasNodeStopped(),
+            new LateAcks(lateAcks, socket, group, consumer)));
+  }
+
+  /**
+   * Says where acknowledgements wait while the node is away, so that a later run can deliver them.
+   * Call it before listening. The default is {@code harrow-acks} in {@code $STATE_DIRECTORY},
+   * {@code $XDG_STATE_HOME} or {@code ~/.local/state}.
+   */
+  public void keepAcknowledgementsIn(Path directory) {
+    lateAcks = directory;
   }
 
   /** Undoes {@link #listen} or {@link #consume}. Call it only outside the group. */
@@ -367,10 +382,16 @@ public final class Keeping {
     return followers.stream().filter(follower -> follower.group.equals(group)).toList();
   }
 
+  /** The node has gone away, and the client is not closed. */
+  void onDisconnected() {
+    isConnected = false;
+    consumers.values().forEach(KeptConsumer::onDisconnected);
+  }
+
   /** The client has a new connection. */
   void resume() {
     backlog.onReconnected();
-    consumers.values().forEach(KeptConsumer::onReconnected);
+    isConnected = true;
     followers.forEach(Follower::onReconnected);
     standing.forEach(Standing::open);
   }

@@ -6,9 +6,12 @@ import java.io.File;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +27,8 @@ final class KeptConsumer {
   private final String group;
   private final BiConsumer<KeptEvent, Runnable> listener;
   private final Consumer<ObjectNode> node;
+  private final BooleanSupplier isNodeAway;
+  private final LateAcks lateAcks;
   private final KeptIds told = new KeptIds();
   private final KeptIds acknowledged = new KeptIds();
 
@@ -31,13 +36,27 @@ final class KeptConsumer {
   private final Queue<String> inDoubt = new ArrayDeque<>();
 
   private volatile @Nullable String cursor;
-  private boolean hasReconnected;
+
+  /**
+   * What earlier runs had handled when this one began. After a reconnection the node cannot tell
+   * their word from that of another client under this name, and so tells those again.
+   */
+  private KeptIds hadEarlier = new KeptIds();
+
+  /** Whether the node has yet to be given what an earlier connection left in doubt. */
+  private boolean isCatchingUp = true;
+
+  private boolean isFirstConnection = true;
 
   KeptConsumer(
       String group,
       String name,
       BiConsumer<KeptEvent, Runnable> listener,
-      Consumer<ObjectNode> node) {
+      Consumer<ObjectNode> node,
+      BooleanSupplier isNodeAway,
+      LateAcks lateAcks) {
+    this.isNodeAway = isNodeAway;
+    this.lateAcks = lateAcks;
     this.group = group;
     this.name = name;
     this.listener = listener;
@@ -72,22 +91,39 @@ final class KeptConsumer {
   /** Takes an event from the node's disk. */
   void take(JsonNode json) {
     acknowledgeAgain();
+    if (Wire.text(json, "event").equals("kept_had")) {
+      hadEarlier = KeptIds.parse("+" + String.join("+", Wire.texts(json, "ids")));
+      return;
+    }
     if (json.has("cursor")) {
       cursor = Wire.text(json, "cursor");
     }
     KeptWire.event(json).ifPresent(this::tell);
   }
 
-  synchronized void onReconnected() {
-    hasReconnected = true;
+  synchronized void onDisconnected() {
+    if (!isCatchingUp) {
+      lateAcks.add(inDoubt);
+    }
+    isCatchingUp = true;
   }
 
   /** A node that has yet to open its store would ignore them. */
   private synchronized void acknowledgeAgain() {
-    if (hasReconnected) {
-      hasReconnected = false;
-      inDoubt.forEach(id -> send("id", id));
+    if (!isCatchingUp) {
+      return;
     }
+    Set<String> ids = new LinkedHashSet<>(lateAcks.take());
+    if (isFirstConnection) {
+      // Later the file may be that of another client, and this one is still owed everything.
+      ids.forEach(told::add);
+      ids.forEach(acknowledged::add);
+    }
+    isFirstConnection = false;
+    isCatchingUp = false;
+    ids.addAll(inDoubt);
+    inDoubt.clear();
+    ids.forEach(this::deliver);
   }
 
   /** It counts as had, though the listener is not told. */
@@ -99,7 +135,8 @@ final class KeptConsumer {
     boolean isNews =
         switch (event) {
           case KeptEvent.Live live -> admit(live.message(), live.message().proved());
-          case KeptEvent.Arrived arrived -> admit(arrived.message(), true);
+          case KeptEvent.Arrived arrived ->
+              admit(arrived.message(), true) && !hadEarlier.contains(arrived.message().id());
           default -> true;
         };
     if (isNews) {
@@ -134,12 +171,22 @@ final class KeptConsumer {
   private synchronized void acknowledge(KeptMessage message, boolean sure) {
     if (sure) {
       acknowledged.add(message.id());
-      inDoubt.add(message.id());
-      if (inDoubt.size() > MAX_IN_DOUBT) {
-        inDoubt.remove();
-      }
+      deliver(message.id());
+    } else {
+      send("id", message.id());
     }
-    send("id", message.id());
+  }
+
+  /** The node reads all that was written before it went away, so this asks after the writing. */
+  private void deliver(String id) {
+    inDoubt.add(id);
+    if (inDoubt.size() > MAX_IN_DOUBT) {
+      inDoubt.remove();
+    }
+    send("id", id);
+    if (isNodeAway.getAsBoolean()) {
+      lateAcks.add(List.of(id));
+    }
   }
 
   private void send(String field, String value) {

@@ -286,7 +286,7 @@ final class Session {
       case "missing" -> absences.tell(Wire.absence(json));
       case "belongs" -> complete(awaitedLists.remove(Wire.text(json, "ref")), List.of());
       case "gap" -> onGap(json);
-      case "kept", "kept_through", "keeping_failed" -> keeping.take(json);
+      case "kept", "kept_had", "kept_through", "keeping_failed" -> keeping.take(json);
       case "saved" -> findSend(json).ifPresent(send -> send.onSaved.accept(json));
       case "forgery" -> listener.accept(Wire.forgery(json));
       case "left" -> onLeft(Wire.left(json));

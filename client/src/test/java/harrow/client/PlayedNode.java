@@ -32,6 +32,7 @@ abstract class PlayedNode {
     Thread.startVirtualThread(connecting);
     accept();
     client = connecting.get();
+    client.keeping().keepAcknowledgementsIn(directory.resolve("acks"));
   }
 
   @AfterEach

@@ -1,9 +1,9 @@
 package harrow.client;
 
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import harrow.testing.OpenBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,11 +22,12 @@ import org.junit.jupiter.api.io.TempDir;
 class StoppingNodeTest extends PlayedNode {
   private final BlockingQueue<Event> events = new LinkedBlockingQueue<>();
   private final List<String> told = new CopyOnWriteArrayList<>();
+  @TempDir private Path directory;
 
   @BeforeEach
-  void listen(@TempDir Path directory) throws Exception {
+  void listen() throws Exception {
     connect(directory, events::add);
-    client.keeping().listen("g", event -> told.add(((KeptEvent.Arrived) event).message().id()));
+    client.keeping().listen("g", event -> told.add(idOf(event)));
   }
 
   @Test
@@ -47,9 +48,7 @@ class StoppingNodeTest extends PlayedNode {
   }
 
   @Test
-  @OpenBug(id = "B666", failsWith = "handled, and never acknowledged")
-  void soIsOneThatCameLive() throws Exception {
-    client.keeping().listen("g", event -> told.add(event.toString()));
+  void oneThatCameLiveIsHandledAndTheNextRunAcknowledgesIt() throws Exception {
     Files.delete(socket);
     node.shutdownInput();
     say("{'event':'message','group':'g','from':'b/1','proved':true,'text':'x','id':'b.f.1'}");
@@ -57,8 +56,51 @@ class StoppingNodeTest extends PlayedNode {
     while (!(events.take() instanceof Event.Left)) {
       // Those of the connection come first.
     }
+    runAgain();
+    kept(1, "");
+    kept(2, "");
 
-    assertThat(told).as("handled, and never acknowledged").isEmpty();
+    assertThat(acknowledged()).containsOnly("b.f.1", "b.f.2");
+    assertThat(told).containsExactly("b.f.1", "b.f.2");
+    assertThat(directory.resolve("acks")).isEmptyDirectory();
+  }
+
+  @Test
+  void soDoesItWhatTheNodeMayNotHaveSaved() throws Exception {
+    kept(1, "");
+    assertThat(acknowledged()).containsExactly("b.f.1");
+    server.close();
+    node.close();
+    while (!(events.take() instanceof Event.Disconnected)) {
+      // Those of the connection come first.
+    }
+    runAgain();
+    say("{'event':'kept_through','group':'g','cursor':'e-1'}");
+
+    assertThat(acknowledged()).containsExactly("b.f.1");
+  }
+
+  @Test
+  void aNextNodesSocketIsNotTakenForTheStoppedOnes() throws Exception {
+    Files.move(Files.createFile(directory.resolve("next")), socket, REPLACE_EXISTING);
+    kept(1, "");
+
+    assertThat(acknowledged()).isEmpty();
+    assertThat(told).isEmpty();
+  }
+
+  @Test
+  void whatAnEarlierRunHadIsNotToldAfterAReconnection() throws Exception {
+    say("{'event':'kept_had','group':'g','ids':['b.f.2-3']}");
+    kept(1, "");
+    node.close();
+    accept();
+    for (int number = 2; number <= 4; number++) {
+      kept(number, "");
+    }
+    var _ = asked();
+
+    assertThat(told).containsExactly("b.f.1", "b.f.4");
   }
 
   @Test
@@ -90,6 +132,18 @@ class StoppingNodeTest extends PlayedNode {
 
     assertThat(acknowledged()).containsExactly("b.f.2", "b.f.1");
     assertThat(told).containsExactly("b.f.2");
+  }
+
+  private void runAgain() throws Exception {
+    close();
+    Files.deleteIfExists(socket);
+    listen();
+  }
+
+  private static String idOf(KeptEvent event) {
+    return event instanceof KeptEvent.Live live
+        ? live.message().id()
+        : ((KeptEvent.Arrived) event).message().id();
   }
 
   private void kept(int number, String more) throws IOException {

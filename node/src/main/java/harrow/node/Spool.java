@@ -50,7 +50,8 @@ public final class Spool {
 
   void drain(Duration timeLeft) {
     CompletableFuture.runAsync(() -> {}, writer)
-        .completeOnTimeout(null, Math.clamp(timeLeft.toMillis(), LEAST_DRAIN_MS, DRAIN_MS), TimeUnit.MILLISECONDS)
+        .completeOnTimeout(
+            null, Math.clamp(timeLeft.toMillis(), LEAST_DRAIN_MS, DRAIN_MS), TimeUnit.MILLISECONDS)
         .join();
   }
 }

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +55,7 @@ final class Inbox extends PageFeed<PostReader.Page<Cursor>> {
   /** By author and key, the time of what has come live while a page was being read. */
   private final Map<List<String>, Long> replacements = new HashMap<>();
 
+  private List<Had.Run> unsavedAtFirst = List.of();
   private boolean isReading;
   private @Nullable Cursor cursor;
   private Event.@Nullable View readIn;
@@ -64,6 +66,7 @@ final class Inbox extends PageFeed<PostReader.Page<Cursor>> {
     unread = new Unread(session.consumerIn(group), session.resumedIn(group));
     if (session.resumedIn(group) == null) {
       told.addAll(unsaved);
+      unsavedAtFirst = unsaved.runs(Unread.MAX_RUNS);
     }
   }
 
@@ -156,6 +159,7 @@ final class Inbox extends PageFeed<PostReader.Page<Cursor>> {
   boolean onPage(PostReader.Page<Cursor> page) {
     handed = new Had();
     isReading = false;
+    tellWhatWasHad();
     // A gap may be for what has come live while the read waited for the disk.
     doubtsGap =
         !doubtsGap
@@ -181,6 +185,19 @@ final class Inbox extends PageFeed<PostReader.Page<Cursor>> {
     cursor = page.next();
     keepToBudget();
     return !page.last();
+  }
+
+  /** It comes before any cursor, with which the client would resume without the consumer's word. */
+  private void tellWhatWasHad() {
+    List<Had.Run> runs =
+        Stream.concat(unsavedAtFirst.stream(), unread.takeHadAtFirst().stream()).toList();
+    unsavedAtFirst = List.of();
+    if (!runs.isEmpty()
+        && session.hearsKept(group)
+        && isInUse()
+        && !session.consumerIn(group).isEmpty()) {
+      tell(new KeptNotice.HadEarlier(runs));
+    }
   }
 
   private boolean isReplaced(PostReader.Message message) {

@@ -2,6 +2,7 @@ package harrow.node.clients;
 
 import harrow.protocol.kept.Cursor;
 import harrow.protocol.kept.MessageId;
+import harrow.protocol.store.Had;
 import harrow.protocol.store.PostReader;
 import harrow.protocol.store.Receipts;
 import java.util.List;
@@ -27,6 +28,9 @@ public record KeptNotice(@Nullable String ref, News news) implements StoreNotice
     }
   }
 
+  /** What the client's consumer had acknowledged when it joined. */
+  public record HadEarlier(List<Had.Run> runs) implements News {}
+
   /** A follower will not be told of this live message, nor of others in its feed. */
   public record LiveOnly(MessageId id) implements News {}
 
@@ -46,6 +50,7 @@ public record KeptNotice(@Nullable String ref, News news) implements StoreNotice
           case Told told -> told.entry.weight();
           case Tallied(MessageId _, Receipts.Tally tally) ->
               16L * (tally.stored().size() + tally.waiting().size());
+          case HadEarlier had -> 64L * had.runs.size();
           case Downloaded downloaded -> downloaded.slice.bytes().length;
           case Saved _, End _, LiveOnly _, Uploaded _, Failed _ -> 0;
         };

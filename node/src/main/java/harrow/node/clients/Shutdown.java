@@ -87,7 +87,8 @@ final class Shutdown {
     }
     phase = Phase.OVER;
     if (store instanceof StoreDesk desk) {
-      List.copyOf(desk.groups()).forEach(group -> Objects.requireNonNull(desk.find(group)).giveUp());
+      List.copyOf(desk.groups())
+          .forEach(group -> Objects.requireNonNull(desk.find(group)).giveUp());
     }
     sessions.forEach(Session::giveUpOnDisk);
     return NEVER;

@@ -250,7 +250,8 @@ public final class Switchboard {
     Seat seat = seats.get(group);
     int size = send.payload().bytes().length;
     if (seat == null || !seat.holds(session)) {
-      sends.refuse(group, send, shutdown.hasBegun() ? STOPPING : "join " + group + " before sending to it");
+      sends.refuse(
+          group, send, shutdown.hasBegun() ? STOPPING : "join " + group + " before sending to it");
     } else if (size > Payload.MAX_BYTES) {
       sends.refuse(
           group, send, "the payload is " + size + " bytes; the limit is " + Payload.MAX_BYTES);

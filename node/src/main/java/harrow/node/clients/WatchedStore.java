@@ -71,7 +71,8 @@ final class WatchedStore implements Store {
   }
 
   void look(long nowUs) {
-    runningUs += Math.min(nowUs - lastUs, LOOK_US);
+    // While the store has work, a look is never missed by a node that runs.
+    runningUs += nowUs - lastUs < 2 * LOOK_US ? nowUs - lastUs : 0;
     lastUs = nowUs;
     if (openJobs > 0 && !hangs() && (lookUs == NEVER || nowUs >= lookUs)) {
       silentLooks++;

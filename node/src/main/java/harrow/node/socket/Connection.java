@@ -234,9 +234,7 @@ final class Connection implements Outlet, Lines.Sink {
     owedBytes -= finishing ? beforeBytes - outbox.bytes() : 0;
   }
 
-  /**
-   * The node has stopped, so the connection ends when the client has all that is queued.
-   */
+  /** The node has stopped, so the connection ends when the client has all that is queued. */
   void finish(long nowUs) {
     acksEndUs = Math.min(nowUs + LAST_ACK_US, graceEndsUs);
     finishing = true;

@@ -31,6 +31,7 @@ final class KeptWriter {
       case KeptNotice.Told(PostReader.Message _) -> notice.ref() == null ? "kept" : "logged";
       case KeptNotice.Told(PostReader.Gap _) -> "gap";
       case KeptNotice.End _ -> notice.ref() == null ? "kept_through" : "log_end";
+      case KeptNotice.HadEarlier _ -> "kept_had";
       case KeptNotice.LiveOnly _ -> "live_only";
       case KeptNotice.Tallied _ -> "receipts";
       case KeptNotice.Uploaded _ -> "uploaded";
@@ -51,6 +52,11 @@ final class KeptWriter {
       case KeptNotice.Told(PostReader.Message message) -> message(json, message, clockMs);
       case KeptNotice.Told(PostReader.Gap gap) -> gap(json, gap);
       case KeptNotice.End end -> end(json, end);
+      case KeptNotice.HadEarlier had ->
+          strings(
+              json,
+              "ids",
+              had.runs().stream().map(run -> run.first().text() + "-" + run.lastSeq()).toList());
       case KeptNotice.LiveOnly(MessageId id) -> json.writeStringField("id", id.text());
       case KeptNotice.Tallied(MessageId id, Receipts.Tally tally) -> tally(json, id, tally);
       case KeptNotice.Uploaded(long bytes) -> json.writeNumberField("bytes", bytes);

@@ -13,7 +13,6 @@ import harrow.protocol.Engine;
 import harrow.protocol.api.Memory;
 import harrow.protocol.kept.Cursor;
 import harrow.protocol.store.Replicas;
-import harrow.testing.OpenBug;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
@@ -149,17 +148,21 @@ class ClosingClientTest {
   }
 
   @Test
-  @OpenBug(id = "B666", failsWith = "after a reconnection")
-  void aClientThatResumesIsNotToldWhatAnEarlierRunHad() throws IOException {
+  void aClientThatResumesHasBeenToldWhatAnEarlierRunHad() throws IOException {
     try (SocketChannel first = served.connect()) {
       Served.say(first, "{'op':'ack','group':'ops','consumer':'job','id':'" + id + "'}");
       run();
     }
+    String join = "{'op':'join','group':'ops','consumer':'job'";
     try (SocketChannel second = served.connect()) {
-      Served.say(
-          second,
-          "{'op':'join','group':'ops','consumer':'job','after':'" + Cursor.START.text() + "'}");
-      assertThat(heard(second)).contains("view").as("after a reconnection").doesNotContain("halt");
+      Served.say(second, join + "}");
+      assertThat(heard(second))
+          .containsSubsequence("kept_had", '"' + id + "-1\"", "kept_through")
+          .doesNotContain("halt");
+    }
+    try (SocketChannel resumed = served.connect()) {
+      Served.say(resumed, join + ",'after':'" + Cursor.START.text() + "'}");
+      assertThat(heard(resumed)).contains("halt").doesNotContain("kept_had");
     }
   }
 

@@ -5,8 +5,10 @@ import harrow.protocol.kept.Digest;
 import harrow.protocol.kept.MessageId;
 import harrow.protocol.kept.Post;
 import harrow.protocol.kept.Spans;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,9 @@ public final class Had {
       return of(feed.idOf(0));
     }
   }
+
+  /** The messages of one feed from the first up to a number. */
+  public record Run(MessageId first, long lastSeq) {}
 
   final SequencedMap<FeedName, Spans> feeds = new LinkedHashMap<>();
   final SequencedSet<Digest> marks = new LinkedHashSet<>();
@@ -90,6 +95,22 @@ public final class Had {
     MessageId id = message.id();
     return (feeds.get(FeedName.of(id)) instanceof Spans numbers && numbers.contains(id.seq()))
         || (!marks.isEmpty() && marks.contains(markOf(id, message.post())));
+  }
+
+  /** So many of its runs of messages at most, from the feed that was used last backwards. */
+  public List<Run> runs(int most) {
+    List<Run> runs = new ArrayList<>();
+    for (var each : feeds.reversed().entrySet()) {
+      FeedName feed = each.getKey();
+      Spans numbers = each.getValue();
+      long first = numbers.nextPresent(0);
+      while (first <= Spans.MAX_SEQ && runs.size() < most) {
+        long beyond = numbers.firstAbsent(first);
+        runs.add(new Run(new MessageId(feed.author, feed.nonce, first), beyond - 1));
+        first = numbers.nextPresent(beyond);
+      }
+    }
+    return runs;
   }
 
   /** The number of its feeds and marks. */

@@ -142,8 +142,7 @@ final class Lanes {
   }
 
   private int roomFor(Link link) {
-    return Math.min(
-        MAX_LINK_PIECES - queuedByLink.getOrDefault(link, 0), MAX_NODE_PIECES - queued);
+    return Math.min(MAX_LINK_PIECES - queuedByLink.getOrDefault(link, 0), MAX_NODE_PIECES - queued);
   }
 
   private boolean sendOne(Lane lane) {

@@ -24,6 +24,9 @@ public final class Unread {
   /** Beyond so many, it is quicker to list all that is held of a feed. */
   private static final int MAX_LOOKUPS = 256;
 
+  /** It bounds one event. Overflow may repeat the oldest to a client that reconnects. */
+  public static final int MAX_RUNS = 1024;
+
   private final String consumer;
   private final @Nullable Cursor resumed;
   private final Had had = new Had();
@@ -35,6 +38,7 @@ public final class Unread {
   private final Map<Long, Spans> early = new HashMap<>();
 
   private @Nullable Cursor floor;
+  private List<Had.Run> hadAtFirst = List.of();
 
   public Unread(String consumer) {
     this(consumer, null);
@@ -62,6 +66,7 @@ public final class Unread {
       posts.feeds.ofMessages().forEach(feed -> load(notes, Had.FeedName.of(feed)));
       early.putAll(notes.ofAbsentFeeds(consumer));
       floor = loadPlace(notes);
+      hadAtFirst = resumed == null ? had.runs(MAX_RUNS) : List.of();
     }
     had.addAll(more);
     long sharedUpTo = Long.MAX_VALUE;
@@ -85,6 +90,16 @@ public final class Unread {
                 && (Objects.requireNonNull(it.cursor()).arrival() > shared ? own : had)
                     .contains(it));
     return page;
+  }
+
+  /**
+   * Returns, once, what the consumer had acknowledged by the first page. A client that resumes is
+   * given none of that word, and so must remember it. Any thread may ask between pages.
+   */
+  public List<Had.Run> takeHadAtFirst() {
+    List<Had.Run> runs = hadAtFirst;
+    hadAtFirst = List.of();
+    return runs;
   }
 
   /** See {@link Had#size}. Any thread may ask between pages. */
