@@ -101,6 +101,10 @@ public final class Replicas {
   private final Map<String, Replica> byGroup = new LinkedHashMap<>();
   private final Map<String, Long> dueUs = new LinkedHashMap<>();
   private final Set<Replica> touched = new LinkedHashSet<>();
+
+  /** By device, the groups that may have an ask open with it, so that no count visits them all. */
+  private final Map<String, Set<Replica>> askers = new LinkedHashMap<>();
+
   private final List<Runnable> unsaid = new ArrayList<>();
   private final Caches caches = new Caches();
   private final FeedPager pager;
@@ -138,8 +142,13 @@ public final class Replicas {
   }
 
   private boolean mayAsk(String device) {
-    return byGroup.values().stream().mapToLong(replica -> replica.asksTo(device)).sum()
-        < MAX_ASKS_OF_DEVICE;
+    Set<Replica> asking = askers.computeIfAbsent(device, _ -> new LinkedHashSet<>());
+    asking.removeIf(replica -> replica.asksTo(device) == 0);
+    if (asking.stream().mapToLong(replica -> replica.asksTo(device)).sum() >= MAX_ASKS_OF_DEVICE) {
+      return false;
+    }
+    asking.addAll(touched);
+    return true;
   }
 
   /** The groups for which anything was ever stored, each with the ids of its {@link Claims}. */
@@ -167,6 +176,8 @@ public final class Replicas {
     if (!tended) {
       byGroup.remove(group);
       dueUs.remove(group);
+      askers.values().forEach(asking -> asking.remove(replica));
+      askers.values().removeIf(Set::isEmpty);
       pager.forget(replica);
     }
     return tended;
