@@ -10,6 +10,7 @@
   <modules>
     <module>dev/testing</module>
     <module>crypto</module>
+    <module>dev/earlier</module>
     <module>protocol</module>
     <module>node</module>
     <module>client</module>

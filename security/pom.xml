@@ -28,6 +28,12 @@
     </dependency>
     <dependency>
       <groupId>harrow</groupId>
+      <artifactId>harrow-earlier</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>harrow</groupId>
       <artifactId>harrow-protocol</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>

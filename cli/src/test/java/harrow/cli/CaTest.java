@@ -8,7 +8,6 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import harrow.crypto.CredentialFiles;
 import harrow.crypto.Identity;
 import harrow.crypto.Revocation;
-import harrow.crypto.StoreKey;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -67,37 +66,95 @@ class CaTest {
   }
 
   @Test
-  void aRevokedNameCanGoToAReplacement() throws IOException {
+  void aRevokedNamesReplacementGetsANewOne() throws IOException {
     assertThat(succeed("revoke ~/ca ben --out ~")).contains("no node knows yet");
     assertThat(show("~/ca").get("revoked")).hasToString("[\"ben\"]");
     assertThat(show("~/ben.revocation --authority ~/keys/ana").get("name").asText())
         .isEqualTo("ben");
-    succeed("issue ~/ca --groups medics --out ~/new ben");
+    assertThat(revocationOfBen().covers(identity("keys/ben").credential())).isTrue();
 
-    byte[] statement = CredentialFiles.loadRevocation(home.resolve("ben.revocation"));
-    Revocation revocation =
-        identity("keys/ana").authority().checkRevocation(statement).orElseThrow();
-    assertThat(revocation.covers(identity("keys/ben").credential())).isTrue();
-    assertThat(revocation.covers(identity("new/ben").credential())).isFalse();
+    succeed("request --out ~/device ben");
+    for (String line :
+        List.of(
+            "issue ~/ca --groups medics --out ~/new ben",
+            "issue ~/ca --groups medics --out ~/keys ben",
+            "sign ~/ca --groups medics --out ~/new ~/device/ben/request",
+            "appoint ~/ca north --groups medics --out ~ ben")) {
+      assertThat(run(line).err()).hasLineCount(1).contains("never used again", "such as ben-2");
+    }
+    succeed("issue ~/ca --groups medics --out ~/new ben-2");
   }
 
   @Test
-  void issuingANameAgainWarnsThatTheOldCredentialStands() {
-    assertThat(run("issue ~/ca --groups medics --out ~/new ben").err()).contains("stays valid");
+  void issuingANameAgainSignsItsKeyWhereverThatIs() throws IOException {
+    String key = Files.readString(home.resolve("keys/ben/device.key"));
+    assertThat(run("issue ~/ca --groups boats --out ~/keys ben").err()).contains("stays valid");
+    assertThat(identity("keys/ben").credential().grants()).containsExactly("boats");
+
+    assertThat(run("issue ~/ca --groups medics --out ~/new ben").out()).contains("has no key");
+    assertThat(home.resolve("new/ben").toFile().list())
+        .containsExactlyInAnyOrder("credential", "authority", "pass", "peers");
+    copy("new/ben", "keys/ben");
+    assertThat(identity("keys/ben").credential().grants()).containsExactly("medics");
+    assertThat(identity("keys/ben").pass()).isPresent();
+    assertThat(home.resolve("keys/ben/device.key")).hasContent(key);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEarlierVersionsLedgerLearnsTheKeyFromWhatItIssuedOrFromTheDevice(boolean hasIssued)
+      throws IOException {
+    Files.writeString(home.resolve("ca/ledger"), "ana 0 valid\nben 0 valid\n");
+    String issue = "issue ~/ca --groups boats --out ~/new ben";
+    if (!hasIssued) {
+      Files.delete(home.resolve("ca/issued"));
+      assertThat(run(issue).err()).hasLineCount(1).contains("the device's file `credential`");
+      Files.createDirectories(home.resolve("new/ben"));
+      copy("keys/ben/credential", "new/ben/credential");
+    }
+
+    assertThat(run(issue).exit()).isZero();
+
+    copy("new/ben", "keys/ben");
+    assertThat(identity("keys/ben").credential().grants()).containsExactly("boats");
   }
 
   @Test
-  void revokingAnUnknownNameByGenerationWarnsThatItMayBeMistyped() {
-    succeed("revoke ~/ca ben --generation 10000 --out ~");
-    assertThat(run("revoke ~/ca bne --generation 10000 --out ~").err()).contains("check the name");
+  void butItNeverSignsAKeyThatThatVersionHadRevoked() throws IOException {
+    Files.writeString(home.resolve("ca/ledger"), "ben 100 valid\n");
+
+    assertThat(run("issue ~/ca --groups boats --out ~/keys ben").err())
+        .contains("revoked or replaced");
+    assertThat(identity("keys/ben").credential().generation()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--unlisted", "--generation 0"})
+  void revokingAnUnknownNameWarnsThatItMayBeMistyped(String option) {
+    succeed("revoke ~/ca ben --out ~ " + option);
+    assertThat(run("revoke ~/ca bne --out ~ " + option).err()).contains("check the name");
   }
 
   @Test
   void aRequestCannotOverwriteAnotherDevicesCredential() throws IOException {
     succeed("request --out ~/impostor ana");
     assertThat(run("sign ~/ca --groups * --out ~/keys ~/impostor/ana/request").err())
-        .contains("holds another key");
+        .contains("has another key");
     assertThat(identity("keys/ana").credential().grants()).containsExactly("ops-*", "medics");
+  }
+
+  @Test
+  void norDoesAnIssueOverwriteAnotherKey() throws IOException {
+    succeed("request --out ~/device ana");
+    succeed("request --out ~/device cleo");
+    JsonNode before = show("~/ca");
+
+    assertThat(run("issue ~/ca --groups a --out ~/device ana").err()).contains("holds another key");
+    assertThat(run("issue ~/ca --groups a --out ~/device dan cleo").err())
+        .contains("never overwritten");
+
+    assertThat(show("~/ca")).isEqualTo(before);
+    assertThat(home.resolve("device").toFile().list()).containsExactlyInAnyOrder("ana", "cleo");
   }
 
   @Test
@@ -184,7 +241,7 @@ class CaTest {
           init ~/keys/ana                                   | belongs to a device
           issue ~/none --groups a --out ~/keys cleo         | harrow ca init
           issue ~/ca --out ~/keys cleo                      | --groups
-          issue ~/ca --groups a --out ~/keys cleo ana       | never overwritten
+          revoke ~/ca --out ~ ben --rest-lost               | go with --deputy
           issue ~/ca --groups a --out ~/keys cleo ../dan    | is not a node's name
           issue ~/ca --groups a/b --out ~/keys cleo         | is not a group pattern
           request --out ~/keys ana                          | never overwritten
@@ -229,8 +286,7 @@ class CaTest {
 
   @Test
   void aDeputySaysWhatItMayNotDo() throws IOException {
-    assertThat(run("appoint ~/ca north --groups ops-* --out ~ ben cho").err())
-        .contains("will also void the present credentials of ben");
+    succeed("appoint ~/ca north --groups ops-* --out ~ ben cho");
     assertThat(run("issue ~/north --groups medics --out ~/keys cho").err()).contains("only ops-*");
     assertThat(run("issue ~/north --groups ops-1 --out ~/keys cho dev").err())
         .contains("for 'dev'");
@@ -247,11 +303,46 @@ class CaTest {
   }
 
   @Test
+  void aDeputyNamesTheGrantThatIsInItsWay() {
+    succeed("appoint ~/ca north --groups evac-*,ops-* --out ~ ana");
+
+    assertThat(run("grant ~/north --groups evac-1 ~/keys/ana").err()).contains("also have medics:");
+    succeed("grant ~/ca --groups evac-1 ~/keys/ana");
+  }
+
+  @Test
+  void aDeputyEndsOnlyOnceEachOfItsNamesIsKeptOrLost() throws IOException {
+    succeed("appoint ~/ca north --groups ops --out ~ ben cho dev eve");
+    succeed("issue ~/north --groups ops --out ~/keys cho");
+    JsonNode before = show("~/ca");
+    String end = "revoke ~/ca --deputy north --out ~ ";
+
+    assertThat(run(end + "--keep ben --lost dev").err()).contains("what becomes of cho, eve:");
+    assertThat(run(end + "--keep ben cho --rest-lost").err()).contains("no credential of 'cho'");
+    assertThat(run(end + "--keep ben --lost ben --rest-lost").err()).contains("cannot be kept");
+    assertThat(run(end + "--keep ~/keys/ana --rest-lost").err())
+        .contains("not one of the deputy's");
+    assertThat(show("~/ca")).isEqualTo(before);
+    assertThat(home.resolve("ben.revocation")).doesNotExist();
+
+    succeed(end + "--keep ben ~/keys/cho --lost dev eve");
+
+    assertThat(show("~/ca").get("revoked")).hasToString("[\"dev\",\"eve\"]");
+    for (String name : List.of("ben", "cho")) {
+      var held = identity("keys/" + name).credential();
+      copy(name, "keys/" + name);
+      var next = identity("keys/" + name).credential();
+      assertThat(revocationOf(name).covers(held) && revocationOf(name).spares(held)).isTrue();
+      assertThat(revocationOf(name).covers(next)).isFalse();
+      assertThat(next.grants()).isEqualTo(held.grants());
+    }
+  }
+
+  @Test
   void anAuthorityListsItsDeputies() throws IOException {
     succeed("appoint ~/ca north --groups ops-* --out ~ cho dev");
     succeed("appoint ~/ca south --groups medics --out ~ eve");
-    succeed("revoke ~/ca --deputy north --out ~");
-    succeed("issue ~/ca --groups medics --out ~/keys cho dev");
+    succeed("revoke ~/ca --deputy north --rest-lost --out ~");
 
     assertThat(succeed("show ~/ca").lines())
         .endsWith(
@@ -275,8 +366,6 @@ class CaTest {
 
     succeed("revoke ~/ca --out ~ ben");
     assertThat(run("grant ~/ca --groups boats ~/keys/ben").err()).contains("has been revoked");
-    succeed("issue ~/ca --groups medics --out ~/spare ben");
-    assertThat(run("grant ~/ca --groups boats ~/keys/ben").err()).contains("has been revoked");
     assertThat(identity("keys/ben").credential().generation()).isZero();
   }
 
@@ -292,62 +381,28 @@ class CaTest {
         .hasMessageContaining("another name or key");
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void anOldCopyRevokesAndOutranksWhatItNeverSaw(boolean overTheOriginal) throws Exception {
+  @Test
+  void anOldCopyRevokesWhatItNeverSaw() throws IOException {
     copy("ca", "backup");
-    succeed("revoke ~/ca ben --out ~/first");
-    succeed("issue ~/ca --groups ops --out ~/stolen ben");
-    succeed("grant ~/ca --groups boats ~/keys/ana");
-    succeed("grant ~/ca --groups trucks ~/keys/ana");
-    String restored = overTheOriginal ? "ca" : "spare";
-    copy("backup", restored);
+    succeed("appoint ~/ca north --groups ops --out ~ ben");
+    succeed("revoke ~/ca --deputy north --keep ben --out ~/keys");
+    succeed("grant ~/ca --groups boats ~/keys/ben");
 
-    succeed("revoke ~/" + restored + " ben --out ~");
-    succeed("issue ~/" + restored + " --groups ops --out ~/new ben");
-    run("issue ~/" + restored + " --groups ops --out ~/new ana");
+    succeed("revoke ~/backup ben --out ~");
 
-    assertThat(revocationOfBen().covers(identity("stolen/ben").credential())).isTrue();
-    assertThat(revocationOfBen().covers(identity("new/ben").credential())).isFalse();
-    assertThat(identity("new/ana").credential().generation())
-        .isGreaterThan(identity("keys/ana").credential().generation());
+    assertThat(revocationOfBen().covers(identity("keys/ben").credential())).isTrue();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void copiesThatTakeTurnsEachRevokeWhatTheOtherHasIssued(boolean lacksOrigin) throws Exception {
-    // What one name has used up must not stop the clock for the others.
-    succeed("revoke ~/ca ana --generation 99999999 --out ~");
-    copy("ca", "spare");
-    if (lacksOrigin) {
-      Files.delete(home.resolve("spare/origin"));
-    }
-    succeed("revoke ~/spare ben --out ~");
-    succeed("issue ~/spare --groups ops --out ~/0 ben");
-
-    for (int turn = 1; turn <= 3; turn++) {
-      String copy = turn % 2 == 1 ? "ca" : "spare";
-      succeed("revoke ~/" + copy + " ben --out ~");
-      succeed("issue ~/" + copy + " --groups ops --out ~/" + turn + " ben");
-
-      assertThat(revocationOfBen().covers(identity((turn - 1) + "/ben").credential())).isTrue();
-      assertThat(revocationOfBen().covers(identity(turn + "/ben").credential())).isFalse();
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void endingADeputyNarrowsNoRevocation(boolean replacedSince) throws IOException {
-    run("appoint ~/ca north --groups ops --out ~ ben");
-    run("issue ~/ca --groups ops --out ~/stolen ben");
-    succeed("revoke ~/ca ben --out " + (replacedSince ? "~" : "~/elsewhere"));
-    if (replacedSince) {
-      succeed("issue ~/ca --groups ops --out ~/new ben");
-    }
+  @Test
+  void endingADeputyNarrowsNoRevocation() throws IOException {
+    succeed("appoint ~/ca north --groups ops --out ~ ben");
+    copy("ca", "backup");
+    succeed("revoke ~/ca ben --out ~");
 
     succeed("revoke ~/ca --deputy north --out ~");
+    succeed("revoke ~/backup --deputy north --keep ben --out ~");
 
-    assertThat(revocationOfBen().covers(identity("stolen/ben").credential())).isTrue();
+    assertThat(revocationOfBen().generation()).isEqualTo(Revocation.FOR_EVER);
   }
 
   @Test
@@ -446,34 +501,27 @@ class CaTest {
   }
 
   @Test
-  void onlyAKeyThatWasMadeOnItsDeviceKeepsItsStoreFromTheAuthority() throws IOException {
-    succeed("request --out ~/keys cleo");
-    succeed("sign ~/ca --groups boats --out ~/keys ~/keys/cleo/request");
-    Files.delete(home.resolve("keys/cleo/request"));
-    succeed("request --same-key --out ~/keys ana");
-
-    assertThat(StoreKey.isPrivateTo(identity("keys/cleo"))).isTrue();
-    assertThat(StoreKey.isPrivateTo(identity("keys/ana"))).isFalse();
-  }
-
-  @Test
   void aNewDeputyRevokesWhatACopyHadIssued() throws Exception {
     copy("ca", "spare");
-    run("issue ~/spare --groups ops --out ~/stolen ben");
+    run("issue ~/spare --groups ops --out ~/keys ben");
     run("appoint ~/ca north --groups ops --out ~ ben");
 
     succeed("revoke ~/north ben --out ~");
 
-    assertThat(revocationOfBen().covers(identity("stolen/ben").credential())).isTrue();
+    assertThat(revocationOfBen().covers(identity("keys/ben").credential())).isTrue();
   }
 
-  private void copy(String from, String to) throws IOException, InterruptedException {
-    assertThat(new ProcessBuilder("cp", "-aT", from, to).directory(home.toFile()).start().waitFor())
-        .isZero();
+  private void copy(String from, String to) throws IOException {
+    Process cp = new ProcessBuilder("cp", "-aT", from, to).directory(home.toFile()).start();
+    assertThat(cp.onExit().join().exitValue()).isZero();
   }
 
   private Revocation revocationOfBen() throws IOException {
-    byte[] statement = CredentialFiles.loadRevocation(home.resolve("ben.revocation"));
+    return revocationOf("ben");
+  }
+
+  private Revocation revocationOf(String name) throws IOException {
+    byte[] statement = CredentialFiles.loadRevocation(home.resolve(name + ".revocation"));
     return identity("keys/ana").authority().checkRevocation(statement).orElseThrow();
   }
 

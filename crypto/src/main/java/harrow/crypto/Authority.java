@@ -33,10 +33,11 @@ public final class Authority {
    */
   public Optional<Revocation> checkRevocation(byte[] encoded) {
     // G11: a stolen deputy could otherwise void a node's entry in a view, and leave its links
-    // valid.
+    // valid. Nor may it vouch for what a key has signed.
     return Revocation.parse(encoded)
         .filter(it ->
-            (it.generation() + 1) % Credential.BLOCK == 0 || Statement.signedBy(publicKey, encoded))
+            ((it.generation() + 1) % Credential.BLOCK == 0 && !it.sparesKeys())
+                || Statement.signedBy(publicKey, encoded))
         .filter(
             it -> vouchesFor(Statement.REVOCATION, encoded, it.name(), it.generation(), List.of()));
   }

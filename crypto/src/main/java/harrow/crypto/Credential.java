@@ -2,6 +2,7 @@ package harrow.crypto;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -19,10 +20,13 @@ public final class Credential {
   public static final int SHORT_ID_BYTES = 4;
 
   /**
-   * A revocation voids a whole block of generations, so that an old copy of the ledger also reaches
-   * those that were issued after it was made.
+   * A revocation voids whole blocks of generations, so a credential ends with those that widen it.
    */
   static final int BLOCK = 100;
+
+  /** Of two keys under one name, every node takes the one whose credential comes last (L1). */
+  public static final Comparator<Credential> BY_RANK =
+      Comparator.comparingInt(Credential::generation).thenComparing(Credential::keys);
 
   private final byte[] encoded;
   private final long shortId;
@@ -46,23 +50,8 @@ public final class Credential {
   static Credential sign(
       SigningKey key,
       Optional<Warrant> warrant,
-      KeyRequest request,
-      int generation,
-      List<String> grants) {
-    return sign(
-        key, warrant, request.name(), request.dhKey(), request.verifyingKey(), generation, grants);
-  }
-
-  Credential signAgain(SigningKey key, Optional<Warrant> warrant, int next, List<String> wider) {
-    return sign(key, warrant, name, dhKey, verifyingKey, next, wider);
-  }
-
-  private static Credential sign(
-      SigningKey key,
-      Optional<Warrant> warrant,
       String name,
-      byte[] dhKey,
-      byte[] verifyingKey,
+      PublicKeys keys,
       int generation,
       List<String> grants) {
     int size = 1 + name.length() + Integer.BYTES + 2 * Suite.KEY_BYTES;
@@ -75,7 +64,7 @@ public final class Credential {
     }
     ByteBuffer fields = ByteBuffer.allocate(size);
     Statement.putText(fields, name);
-    fields.putInt(generation).put(dhKey).put(verifyingKey);
+    fields.putInt(generation).put(keys.encode());
     grants.forEach(grant -> Statement.putText(fields, grant));
     return parse(Statement.CREDENTIAL.sign(key, fields, warrant)).orElseThrow();
   }
@@ -95,7 +84,7 @@ public final class Credential {
     return name;
   }
 
-  /** Higher than that of any credential issued to this name before. */
+  /** Higher than that of any credential of this name that its issuer knew of. */
   public int generation() {
     return generation;
   }
@@ -119,9 +108,13 @@ public final class Credential {
     return Names.coverAll(grants, other.grants);
   }
 
-  /** Credentials of one name and block are revoked together. A replacement has a higher one. */
+  /** Credentials of one name and block are revoked together. */
   public int block() {
     return generation / BLOCK;
+  }
+
+  static int endOfBlock(int generation) {
+    return (generation / BLOCK + 1) * BLOCK - 1;
   }
 
   /** Whether it comes after that generation, and no revocation can void one without the other. */
@@ -142,6 +135,10 @@ public final class Credential {
   /** Whatever their grants: a restored authority can give the wider the lower number. */
   public boolean isLaterOfSameDevice(Credential earlier) {
     return generation > earlier.generation && hasKeysOf(earlier);
+  }
+
+  public PublicKeys keys() {
+    return new PublicKeys(dhKey, verifyingKey);
   }
 
   public boolean hasKeysOf(Credential other) {

@@ -2,17 +2,11 @@ package harrow.crypto;
 
 import static harrow.crypto.TextFiles.PUBLIC;
 
-import harrow.crypto.CertificateAuthority.Entry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
-import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /**
  * Enrolment on disk. A device's directory holds {@code device.key}, {@code credential}, {@code
@@ -31,9 +25,9 @@ public final class CredentialFiles {
   private static final String OPEN_KEY = "authority-key";
   private static final String LOCKED_KEY = "locked-authority-key";
   public static final String LEDGER = "ledger";
-  private static final String LOSSES = "losses";
-  private static final String REISSUE = "reissue";
-  private static final int MAX_LEDGER_BYTES = 64 << 20;
+
+  /** A key that `issue` has made, until the files beside it are whole. */
+  private static final String DRAFT_KEY = ".device.key.unfinished";
 
   private CredentialFiles() {}
 
@@ -47,41 +41,16 @@ public final class CredentialFiles {
           keyFile + " is not the key that the credential beside it names");
     }
     return new Identity(
-        (wasRequestedIn(directory, key, credential.name()) ? key.asRequested() : key)
-            .with(Inheritance.load(directory, key)),
+        key.with(Inheritance.load(directory, key)),
         credential,
         authority,
         Pass.load(directory, key, credential, authority));
   }
 
-  /** Only its request shows that an earlier version made a key on its device. */
-  private static boolean wasRequestedIn(Path directory, DeviceKey key, String name) {
-    byte[] request = key.request(name).encode();
-    Path file = directory.resolve(REQUEST);
-    return requestIn(file).map(it -> Arrays.equals(it, request)).orElse(Files.exists(file))
-        && requestIn(directory.resolve(REISSUE)).filter(it -> Arrays.equals(it, request)).isEmpty();
-  }
-
-  private static Optional<byte[]> requestIn(Path file) {
-    try {
-      return Optional.of(loadRequest(file).encode());
-    } catch (CredentialException absentOrDamaged) {
-      return Optional.empty();
-    }
-  }
-
-  /** Comes before a key in use makes a request, which must not change who can open its store. */
-  public static void noteReissue(Path directory, DeviceKey key, String name)
-      throws CredentialException {
-    if (!key.wasMadeOnDevice() && !wasRequestedIn(directory, key, name)) {
-      saveRequest(directory.resolve(REISSUE), key.request(name));
-    }
-  }
-
   public static void saveIdentity(Path directory, Identity identity) throws CredentialException {
-    saveKeyOf(directory, identity);
+    saveDeviceKey(directory, identity.key());
     try {
-      savePublicFiles(directory, identity);
+      savePublicFiles(directory, identity.credential(), identity.authority(), identity.pass());
     } catch (CredentialException e) {
       // Nothing has used the key, and it would stop the next try.
       var _ = directory.resolve(DEVICE_KEY).toFile().delete();
@@ -89,26 +58,33 @@ public final class CredentialFiles {
     }
   }
 
-  public static void savePublicFiles(Path directory, Identity identity) throws CredentialException {
-    saveCredential(directory, identity.credential(), identity.authority());
-    identity.key().inheritance().save(directory, identity.credential());
-    if (identity.pass().isPresent()) {
-      identity.pass().get().save(directory);
-    }
-  }
-
-  public static void saveKeyOf(Path directory, Identity identity) throws CredentialException {
-    saveDeviceKey(directory, identity.key());
-  }
-
   public static void saveDeviceKey(Path directory, DeviceKey key) throws CredentialException {
     TextFiles.createKey(directory.resolve(DEVICE_KEY), "device-key", key.seed().bytes());
   }
 
-  public static void saveCredential(Path directory, Credential credential, Authority authority)
+  /** It is no key to any other command, and {@link #finishKey} makes it one. */
+  public static void saveDraftKey(Path directory, DeviceKey key) throws CredentialException {
+    TextFiles.writeLine(
+        directory.resolve(DRAFT_KEY), "device-key", key.seed().bytes(), TextFiles.OWNER_ONLY);
+  }
+
+  /** Gives a device the key that was drafted for that credential, by this run or a failed one. */
+  public static void finishKey(Path directory, Credential credential) throws IOException {
+    Path draft = directory.resolve(DRAFT_KEY);
+    if (Files.exists(draft) && loadDeviceKey(draft).owns(credential)) {
+      Files.move(draft, directory.resolve(DEVICE_KEY));
+      DirectorySync.force(directory);
+    }
+  }
+
+  public static void savePublicFiles(
+      Path directory, Credential credential, Authority authority, Optional<Pass> pass)
       throws CredentialException {
     replaceCredential(directory.resolve(CREDENTIAL), credential);
     saveAuthority(directory, authority);
+    if (pass.isPresent()) {
+      pass.get().save(directory);
+    }
   }
 
   public static void replaceCredential(Path file, Credential credential)
@@ -178,33 +154,11 @@ public final class CredentialFiles {
     return lock.isPresent() ? lock.get().lock(ca.seed()) : ca.seed().bytes();
   }
 
-  public static Map<String, Entry> loadLedger(Path directory) throws CredentialException {
-    return readLedger(directory.resolve(LEDGER));
+  public static Map<String, LedgerEntry> loadLedger(Path directory) throws CredentialException {
+    return LedgerFile.read(directory.resolve(LEDGER));
   }
 
   private static CertificateAuthority assemble(Path directory, Secret seed)
-      throws CredentialException {
-    CertificateAuthority ca = assembleAsWritten(directory, seed);
-    ca.recallLosses(loadLosses(directory.resolve(LOSSES), ca));
-    Path ledger = directory.resolve(LEDGER);
-    return ca.from(
-        ca.isDeputy()
-            ? LedgerOrigin.asNoted(ledger)
-            : LedgerOrigin.load(ledger, GenerationClock.of(seed), Instant.now()));
-  }
-
-  /** No command may fail for want of it, least of all a revocation. */
-  private static Map<String, Entry> loadLosses(Path file, CertificateAuthority ca) {
-    try {
-      Map<String, Entry> losses = readLedger(file);
-      // It is never written empty.
-      return losses.isEmpty() ? ca.possibleLosses() : losses;
-    } catch (CredentialException absentOrDamaged) {
-      return Files.notExists(file) ? Map.of() : ca.possibleLosses();
-    }
-  }
-
-  private static CertificateAuthority assembleAsWritten(Path directory, Secret seed)
       throws CredentialException {
     if (WarrantFiles.isDeputys(directory)) {
       Authority authority = loadAuthority(directory);
@@ -234,11 +188,6 @@ public final class CredentialFiles {
     } else {
       createCa(directory, ca, Optional.empty());
     }
-  }
-
-  /** One that is to be saved, and whose copies must therefore agree on its age. */
-  public static CertificateAuthority newCa(Entropy entropy) {
-    return new CertificateAuthority(GenerationClock.seedBornAt(Instant.now(), entropy), Map.of());
   }
 
   /** Saves a new authority or deputy. Never replaces another's files. */
@@ -272,13 +221,7 @@ public final class CredentialFiles {
   /** For an authority that was loaded from there. */
   public static void saveLedger(Path directory, CertificateAuthority ca)
       throws CredentialException {
-    if (!ca.isDeputy() && !ca.earlierLosses().isEmpty()) {
-      writeLedger(directory.resolve(LOSSES), ca.earlierLosses());
-    }
-    writeLedger(directory.resolve(LEDGER), ca.ledger());
-    if (ca.isDeputy() || !ca.origin().isGuess()) {
-      ca.origin().save(directory.resolve(LEDGER));
-    }
+    LedgerFile.write(directory.resolve(LEDGER), ca.ledger());
   }
 
   /** Whether the directory is an authority's, even if its key is kept elsewhere. */
@@ -332,16 +275,12 @@ public final class CredentialFiles {
     return TextFiles.kindOf(file);
   }
 
-  /**
-   * Whether the directory is an authority's, or holds a device's key that did not make the request.
-   */
-  public static boolean holdsAnotherKey(Path directory, KeyRequest request)
+  /** Whether the directory is an authority's, or holds a device's key other than that one. */
+  public static boolean holdsAnotherKey(Path directory, PublicKeys keys)
       throws CredentialException {
     Path keyFile = directory.resolve(DEVICE_KEY);
     return isAuthoritys(directory)
-        || (Files.exists(keyFile)
-            && !Arrays.equals(
-                loadDeviceKey(keyFile).request(request.name()).encode(), request.encode()));
+        || (Files.exists(keyFile) && !loadDeviceKey(keyFile).publicKeys().equals(keys));
   }
 
   public static DeviceKey loadDeviceKey(Path file) throws CredentialException {
@@ -359,35 +298,5 @@ public final class CredentialFiles {
       throw TextFiles.damaged(file);
     }
     return key;
-  }
-
-  private static void writeLedger(Path file, Map<String, Entry> entries)
-      throws CredentialException {
-    StringBuilder text = new StringBuilder();
-    entries.forEach((name, entry) ->
-        text.append(
-            name + " " + entry.generation() + (entry.revoked() ? " revoked\n" : " valid\n")));
-    TextFiles.write(file, text.toString(), PUBLIC);
-  }
-
-  private static Map<String, Entry> readLedger(Path file) throws CredentialException {
-    Pattern format = Pattern.compile("(\\S+) (\\d{1,9}) (valid|revoked)");
-    Map<String, Entry> ledger = new TreeMap<>();
-    int number = 0;
-    for (String line : TextFiles.read(file, MAX_LEDGER_BYTES).lines().toList()) {
-      number++;
-      if (line.isBlank()) {
-        continue;
-      }
-      Matcher fields = format.matcher(line.strip());
-      if (!fields.matches()) {
-        throw new CredentialException(
-            file + " is damaged: line " + number + " is not NAME GENERATION valid|revoked");
-      }
-      ledger.put(
-          fields.group(1),
-          new Entry(Integer.parseInt(fields.group(2)), fields.group(3).equals("revoked")));
-    }
-    return ledger;
   }
 }

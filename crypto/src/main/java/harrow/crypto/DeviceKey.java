@@ -53,23 +53,6 @@ public final class DeviceKey {
     return wasMadeOnDevice;
   }
 
-  DeviceKey asRequested() {
-    return new DeviceKey(seed, inheritance, true);
-  }
-
-  /**
-   * Half of its seed is random, which is all the strength of its curves. The other half is common
-   * to the keys that the authority makes for one device.
-   */
-  static DeviceKey ofLine(Secret line, Entropy entropy) {
-    byte[] own = new byte[HALF];
-    entropy.fill(own);
-    byte[] seed = line.bytes();
-    System.arraycopy(own, 0, seed, HALF, HALF);
-    Arrays.fill(own, (byte) 0);
-    return new DeviceKey(new Secret(seed));
-  }
-
   /** The half that it shares with the other keys of its line. */
   Secret line() {
     return sharedHalfOf(seed);
@@ -86,9 +69,12 @@ public final class DeviceKey {
     return KeyRequest.sign(signingKey, name, dhSecret.blind());
   }
 
+  PublicKeys publicKeys() {
+    return new PublicKeys(dhSecret.blind(), signingKey.publicKey());
+  }
+
   boolean owns(Credential credential) {
-    return Arrays.equals(credential.verifyingKey(), signingKey.publicKey())
-        && Arrays.equals(credential.dhKey(), dhSecret.blind());
+    return credential.keys().equals(publicKeys());
   }
 
   DeviceKey with(Inheritance given) {

@@ -1,6 +1,5 @@
 package harrow.crypto;
 
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,23 +11,6 @@ public record Inheritance(List<Secret> secrets) {
 
   private static final String FILE = "inheritance";
   private static final String KIND = "inheritance-1";
-
-  /** Seven deputies' lines, and what else fits one line of text. Overflow leaves out the oldest. */
-  static final int MAX_SECRETS = 88;
-
-  /** The file holds no secret, since it is encrypted to that credential's key. */
-  public void save(Path directory, Credential heir) throws CredentialException {
-    if (secrets.isEmpty()) {
-      return;
-    }
-    ByteBuffer plain = ByteBuffer.allocate(secrets.size() * Secret.BYTES);
-    secrets.forEach(each -> each.lend(plain::put));
-    byte[] sealed =
-        OneTimeKey.sealFor(heir.dhKey(), Secret.random(Entropy.system()), KIND, plain.array())
-            .orElseThrow(() -> new CredentialException(heir.name() + " has an unusable key"));
-    Arrays.fill(plain.array(), (byte) 0);
-    TextFiles.writeLine(directory.resolve(FILE), KIND, sealed, TextFiles.PUBLIC);
-  }
 
   /**
    * There is none if the file is damaged, or another key's. The node warns of any store so lost.

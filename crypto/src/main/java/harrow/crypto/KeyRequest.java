@@ -48,11 +48,7 @@ public final class KeyRequest {
     return encoded.clone();
   }
 
-  byte[] dhKey() {
-    return dhKey.clone();
-  }
-
-  byte[] verifyingKey() {
-    return verifyingKey.clone();
+  PublicKeys keys() {
+    return new PublicKeys(dhKey, verifyingKey);
   }
 }

@@ -4,34 +4,56 @@ import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 
 /**
- * An authority's word that every credential issued to a name so far is void. An instance exists
+ * An authority's word that a name's credentials are void, up to a generation. An instance exists
  * only if its signature was checked, or made, by this process.
  *
- * <p>A replacement device can take the name over: its credential is of a later generation. Of two
- * revocations for one name, only the one of the later generation need be kept.
+ * <p>The authority revokes a name {@linkplain #FOR_EVER for ever}, and a deputy as far as its
+ * warrant goes. A deputy's end voids that much too, but may list keys whose device is kept. Earlier
+ * versions signed lower generations, and gave the name to a replacement beyond them.
  */
 public final class Revocation {
+  /** The end of a block, and beyond every generation that any version has issued. */
+  public static final int FOR_EVER = 999_999_999;
+
+  /** Keeps the statement under 512 bytes. */
+  private static final int MAX_SPARED = 16;
+
   /** No statement begins so. */
   private static final byte BATCH = '*';
 
   private final byte[] encoded;
   private final String name;
   private final int generation;
+  private final List<byte[]> spared = new ArrayList<>();
 
   private Revocation(byte[] encoded, ByteBuffer fields) {
     this.encoded = encoded;
     name = Names.checkNode(Statement.getText(fields));
     generation = fields.getInt();
+    while (fields.hasRemaining() && spared.size() < MAX_SPARED) {
+      spared.add(Statement.getBytes(fields, PublicKeys.DIGEST_BYTES));
+    }
   }
 
-  static Revocation sign(SigningKey key, Optional<Warrant> warrant, String name, int generation) {
-    ByteBuffer fields = ByteBuffer.allocate(1 + Names.checkNode(name).length() + Integer.BYTES);
+  static Revocation sign(
+      SigningKey key,
+      Optional<Warrant> warrant,
+      String name,
+      int generation,
+      List<PublicKeys> spared) {
+    if (spared.size() > MAX_SPARED) {
+      throw new IllegalArgumentException("at most " + MAX_SPARED + " keys of a name can be kept");
+    }
+    int size = 1 + Names.checkNode(name).length() + Integer.BYTES;
+    ByteBuffer fields = ByteBuffer.allocate(size + spared.size() * PublicKeys.DIGEST_BYTES);
     Statement.putText(fields, name);
     fields.putInt(generation);
+    spared.forEach(each -> fields.put(each.digest()));
     return parse(Statement.REVOCATION.sign(key, fields, warrant)).orElseThrow();
   }
 
@@ -83,10 +105,13 @@ public final class Revocation {
    * one generation, so the authority's own is the last word on it.
    */
   public boolean supersedes(Revocation other) {
+    if (generation != other.generation) {
+      return generation > other.generation;
+    }
     // The authority's kind is the lower byte.
-    return generation == other.generation
+    return spared.size() == other.spared.size()
         ? Arrays.compare(encoded, other.encoded) < 0
-        : generation > other.generation;
+        : spared.size() > other.spared.size();
   }
 
   /**
@@ -94,7 +119,28 @@ public final class Revocation {
    * lost. Only the authority can sign it.
    */
   public static boolean supersedesOnly(int generation) {
-    return generation + 1 == CertificateAuthority.endOfBlock(generation);
+    return generation + 1 == Credential.endOfBlock(generation);
+  }
+
+  /** Whether it says that the name's device is lost, and not just that its deputy has ended. */
+  public boolean isLoss() {
+    return !sparesKeys() && !supersedesOnly(generation);
+  }
+
+  public boolean sparesKeys() {
+    return !spared.isEmpty();
+  }
+
+  /** Whether what was signed under that credential stands, although the credential is void. */
+  public boolean spares(Credential credential) {
+    byte[] digest = credential.keys().digest();
+    return credential.name().equals(name)
+        && spared.stream().anyMatch(each -> Arrays.equals(each, digest));
+  }
+
+  /** The {@linkplain PublicKeys#fingerprint fingerprints} of the keys that it spares. */
+  public List<String> spared() {
+    return spared.stream().map(HexFormat.of()::formatHex).toList();
   }
 
   public boolean covers(Credential credential) {

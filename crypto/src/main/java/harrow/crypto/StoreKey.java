@@ -16,7 +16,7 @@ public final class StoreKey {
     this.wrapping = wrapping;
   }
 
-  /** The one that it shares with the other keys of its {@linkplain DeviceKey#ofLine line}. */
+  /** The one that it shares with the other keys of its line. */
   public static StoreKey of(Identity device) {
     return new StoreKey(device.key().line());
   }

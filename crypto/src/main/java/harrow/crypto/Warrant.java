@@ -63,8 +63,13 @@ public final class Warrant {
     return grants;
   }
 
-  int lastGeneration() {
+  public int lastGeneration() {
     return lastGeneration;
+  }
+
+  /** The end of its last whole block. The deputy can revoke so far, and so issues no further. */
+  int lastUsable() {
+    return (lastGeneration + 1) / Credential.BLOCK * Credential.BLOCK - 1;
   }
 
   boolean allows(String device, int generation, List<String> wanted) {

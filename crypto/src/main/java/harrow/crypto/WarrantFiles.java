@@ -46,10 +46,7 @@ public final class WarrantFiles {
   }
 
   static CertificateAuthority loadDeputy(
-      Path directory,
-      Secret seed,
-      Map<String, CertificateAuthority.Entry> ledger,
-      Authority authority)
+      Path directory, Secret seed, Map<String, LedgerEntry> ledger, Authority authority)
       throws CredentialException {
     List<Warrant> warrants = load(directory.resolve(OWN), authority);
     Path file = directory.resolve(FLEET_KEY);

@@ -39,16 +39,12 @@ class BundleTest {
 
   @Test
   void itHoldsEveryGenerationThatIsNotRevoked() {
-    List<Credential> ana = List.of(issue("ana", "ops"), issue("ana", "ops"));
-    issue("ben", "ops");
-    ca.revoke("ben");
-    Credential replacement = issue("ben", "ops");
+    List<Credential> ana = List.of(issue("ana", "ops"), ca.signAgain("ana", List.of("ops")));
     issue("cy", "ops");
     ca.revoke("cy");
 
     Bundle peers = ca.peersFor(List.of("ops"));
     assertThat(peers.issuedTo("ana")).isEqualTo(ana);
-    assertThat(peers.issuedTo("ben")).containsExactly(replacement);
     assertThat(peers.issuedTo("cy")).isEmpty();
   }
 

@@ -1,6 +1,7 @@
 package harrow.crypto;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Arrays;
 import java.util.List;
@@ -59,34 +60,72 @@ class DeputyTest {
   }
 
   @Test
-  void revokingADeputyVoidsAllThatItCanSignAndNothingLater() {
-    Credential later = ca.issue("cho", List.of("medics"), entropy).credential();
-    Credential highest = authority.check(credential(warrant, "cho", 1098, "ops-1")).orElseThrow();
-    Revocation dismissal = ca.revoke(warrant);
-    assertThat(dismissal.covers(highest)).isTrue();
-    assertThat(dismissal.covers(later)).isFalse();
-    assertThat(ca.ledger()).containsEntry("cho", new CertificateAuthority.Entry(1100, false));
+  void itsEndVoidsAllThatItCanSignAndSparesOnlyTheKeptKey() {
+    Credential held = deputy.issue("cho", List.of("ops-1"), entropy).credential();
+    Credential thiefs = authority.check(credential(warrant, "cho", 1098, "ops-1")).orElseThrow();
+
+    var kept = ca.keep(warrant, List.of(held));
+
+    Revocation end = authority.checkRevocation(kept.end().encode()).orElseThrow();
+    assertThat(List.of(held, thiefs)).allMatch(end::covers);
+    assertThat(end.covers(kept.credential())).isFalse();
+    assertThat(kept.credential().hasKeysOf(held)).isTrue();
+    assertThat(end.isLoss()).isFalse();
+    assertThat(end.spares(held)).isTrue();
+    assertThat(end.spares(thiefs)).isFalse();
   }
 
   @Test
-  void itsEndIsALossUnlessTheAuthorityHasIssuedTheNameAgain() {
-    var second = ca.appoint(List.of("cho"), List.of("ops-*"), entropy);
-    Revocation end = ca.revoke(warrant);
-    assertThat(Revocation.supersedesOnly(end.generation())).as("only appointed again").isFalse();
-    assertThat(end.covers(second.issue("cho", List.of("ops-1"), entropy).credential())).isFalse();
+  void itCannotSpareAKeyItself() {
+    List<PublicKeys> own = List.of(DeviceKey.create(entropy).publicKeys());
+    Revocation forged = Revocation.sign(key, Optional.of(warrant), "cho", 999, own);
 
-    var _ = ca.issue("cho", List.of("medics"), entropy);
-    var _ = ca.appoint(List.of("cho"), List.of("ops-*"), entropy);
-    end = ca.revoke(second.warrants().getFirst());
-    assertThat(Revocation.supersedesOnly(end.generation())).as("issued again").isTrue();
+    assertThat(authority.checkRevocation(forged.encode())).isEmpty();
+  }
+
+  @Test
+  void whatTheNextDeputyHasIssuedOutlastsItsEnd() {
+    Credential held = deputy.issue("cho", List.of("ops-1"), entropy).credential();
+    var second = ca.appoint(List.of("cho"), List.of("ops-*"), entropy);
+    second.acknowledge(held);
+    Credential next = second.signAgain("cho", List.of("ops-1"));
+
+    var kept = ca.keep(warrant, List.of(next));
+
+    assertThat(kept.credential()).isEqualTo(next);
+    assertThat(kept.end().spares(held)).isTrue();
+    assertThat(second.revoke("cho").covers(next)).isTrue();
+  }
+
+  @Test
+  void itRevokesWhatTheAuthoritySignsWhileItIsInOffice() {
+    Credential held = ca.issue("ana", List.of("ops-1"), entropy).credential();
+    var south = ca.appoint(List.of("ana"), List.of("ops-*"), entropy);
+    Credential wider = ca.widen(held, List.of("medics"));
+    Credential again = ca.signAgain("ana", List.of("boats"));
+
+    assertThat(List.of(held, wider, again)).allMatch(south.revoke("ana")::covers);
+  }
+
+  @Test
+  void neitherMakesASecondKeyForAName() {
+    Credential held = ca.issue("ana", List.of("ops-1"), entropy).credential();
+    var south = ca.appoint(List.of("ana"), List.of("ops-*"), entropy);
+
+    assertThat(south.signAgain("ana", List.of("ops-2")).hasKeysOf(held)).isTrue();
+    assertThatThrownBy(() -> south.issue("ana", List.of("ops-1"), entropy))
+        .hasMessageContaining("has another key");
+    assertThatThrownBy(() -> ca.issue("cho", List.of("ops-1"), entropy))
+        .hasMessageContaining("given to a deputy");
   }
 
   private byte[] credential(Warrant shown, String name, int generation, String grant) {
-    KeyRequest request = DeviceKey.create(entropy).request(name);
-    return Credential.sign(key, Optional.of(shown), request, generation, List.of(grant)).encode();
+    PublicKeys keys = DeviceKey.create(entropy).publicKeys();
+    return Credential.sign(key, Optional.of(shown), name, keys, generation, List.of(grant))
+        .encode();
   }
 
   private byte[] revocation(String name, int generation) {
-    return Revocation.sign(key, Optional.of(warrant), name, generation).encode();
+    return Revocation.sign(key, Optional.of(warrant), name, generation, List.of()).encode();
   }
 }

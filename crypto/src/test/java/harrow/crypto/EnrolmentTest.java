@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 
 class EnrolmentTest {
@@ -53,32 +54,41 @@ class EnrolmentTest {
   }
 
   @Test
-  void aRevocationCoversAllThatItsNameHadAndNotItsReplacement() {
-    Credential spare = ca.issue("ann", List.of("*"), entropy).credential();
+  void aRevocationCoversAllThatItsNameHadAndNoOtherName() {
+    Credential spare = ca.signAgain("ann", List.of("*"));
     Credential bob = ca.issue("bob", List.of(), entropy).credential();
-    Revocation first = ca.revoke("ann");
-    Credential replacement = ca.issue("ann", List.of(), entropy).credential();
+    Revocation revocation = ca.revoke("ann");
 
-    assertThat(List.of(ann.credential(), spare)).allMatch(first::covers);
-    assertThat(List.of(bob, replacement)).noneMatch(first::covers);
-    assertThat(List.of(ann.credential(), replacement)).allMatch(ca.revoke("ann")::covers);
+    assertThat(List.of(ann.credential(), spare)).allMatch(revocation::covers);
+    assertThat(revocation.covers(bob)).isFalse();
   }
 
   @Test
-  void anAuthorityRestoredFromAnOldCopyRevokesByCredential() {
-    CertificateAuthority backup = new CertificateAuthority(ca.seed(), ca.ledger());
+  void aRevokedNameIsNeverUsedAgain() {
+    ca.issue("ann-2", List.of(), entropy);
     ca.revoke("ann");
-    Credential replacement = ca.issue("ann", List.of(), entropy).credential();
-    assertThat(backup.revoke(replacement).covers(replacement)).isTrue();
+
+    List<ThrowingCallable> uses =
+        List.of(
+            () -> ca.issue("ann", List.of(), entropy),
+            () -> ca.signAgain("ann", List.of()),
+            () -> ca.widen(ann.credential(), List.of("boats")),
+            () -> ca.appoint(List.of("ann"), List.of("ops"), entropy));
+    uses.forEach(use ->
+        assertThatIllegalArgumentException()
+            .isThrownBy(use)
+            .withMessageContaining("such as ann-3"));
   }
 
   @Test
-  void itRevokesByNameWhatWasIssuedAgainWithoutARevocation() {
+  void anOldCopyRevokesWhatItNeverSaw() {
     CertificateAuthority backup = new CertificateAuthority(ca.seed(), ca.ledger());
-    Credential renewed = ca.issue("ann", List.of("more"), entropy).credential();
+    Credential renewed = ca.signAgain("ann", List.of("more"));
+    // The highest that an earlier version could give a replacement.
+    Credential replacement = ca.signAt(900_000_100, "ann", renewed.keys(), List.of());
 
     assertThat(renewed.generation()).isGreaterThan(ann.credential().generation());
-    assertThat(backup.revoke("ann").covers(renewed)).isTrue();
+    assertThat(List.of(renewed, replacement)).allMatch(backup.revoke("ann")::covers);
   }
 
   @Test

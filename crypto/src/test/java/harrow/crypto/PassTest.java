@@ -22,8 +22,8 @@ class PassTest {
   @Test
   void itsFileShowsNeitherGrantsNorTheFleetKeyAndOutlastsAWidening() throws IOException {
     CredentialFiles.saveIdentity(home, ann);
-    CredentialFiles.saveCredential(
-        home, ca.widen(ann.credential(), List.of("ops")), ca.authority());
+    CredentialFiles.replaceCredential(
+        home.resolve("credential"), ca.widen(ann.credential(), List.of("ops")));
 
     byte[] file = TextFiles.readLine(home.resolve(Pass.FILE), "pass-1");
     assertThat(text(file)).contains("ann").doesNotContain("medics", text(fleetKey));
@@ -37,11 +37,11 @@ class PassTest {
   }
 
   @Test
-  void oneFromBeforeARevocationIsIgnoredAndADamagedOneIsNamed() throws IOException {
+  void oneFromBeforeADeputysEndIsIgnoredAndADamagedOneIsNamed() throws IOException {
     CredentialFiles.saveIdentity(home, ann);
-    ca.revoke("ann");
-    CredentialFiles.saveCredential(
-        home, ca.sign(ann.key().request("ann"), List.of("ops")), ca.authority());
+    Warrant warrant = ca.appoint(List.of("ann"), List.of("ops"), entropy).warrants().getFirst();
+    CredentialFiles.replaceCredential(
+        home.resolve("credential"), ca.keep(warrant, List.of(ann.credential())).credential());
     assertThat(CredentialFiles.loadIdentity(home).pass()).isEmpty();
 
     Files.writeString(home.resolve(Pass.FILE), "harrow-pass-1 AAAA");

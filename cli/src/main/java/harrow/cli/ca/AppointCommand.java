@@ -1,8 +1,6 @@
 package harrow.cli.ca;
 
-import harrow.cli.front.Words;
 import harrow.crypto.CertificateAuthority;
-import harrow.crypto.CertificateAuthority.Entry;
 import harrow.crypto.CredentialFiles;
 import harrow.crypto.DirectorySync;
 import harrow.crypto.Entropy;
@@ -31,7 +29,7 @@ import picocli.CommandLine.Spec;
     header = "Let a deputy enrol, grant and revoke some names in the field.",
     description = {
       "DIR/DEPUTY/ holds a secret key. Use it as CA_DIR to issue, sign, grant, revoke.",
-      "`harrow ca revoke CA_DIR --deputy DEPUTY` ends it, and voids all that it issued."
+      "`harrow ca revoke CA_DIR --deputy DEPUTY` ends it, and asks which devices to keep."
     },
     footerHeading = "%nExample:%n",
     footer = "  harrow ca appoint ca north --groups 'ops-*' north-{01..40}")
@@ -73,12 +71,8 @@ final class AppointCommand implements Callable<Integer> {
     try (OpenAuthority open = new OpenAuthority(directory, passphrase)) {
       Enrolment.requireVacant(home);
       Path draft = out.resolve("." + deputy + ".unfinished");
-      List<String> inUse = List.of();
+      open.recallIssued(spec.commandLine().getErr());
       if (Files.notExists(record)) {
-        inUse =
-            names.stream()
-                .filter(name -> open.ca().ledger().get(name) instanceof Entry it && !it.revoked())
-                .toList();
         begin(open.ca(), draft, record, home);
       } else if (isDraftOf(record, draft)) {
         resume(WarrantFiles.load(record, open.ca().authority()), draft);
@@ -90,13 +84,6 @@ final class AppointCommand implements Callable<Integer> {
       Files.move(draft, home, StandardCopyOption.ATOMIC_MOVE);
       DirectorySync.force(out.toAbsolutePath());
       spec.commandLine().getOut().println("appointed " + deputy + " in " + home);
-      if (!inUse.isEmpty()) {
-        spec.commandLine()
-            .getErr()
-            .println(
-                "warning: revoking this deputy will also void the present credentials of "
-                    + Words.list(inUse));
-      }
     }
     return 0;
   }

@@ -2,6 +2,8 @@ package harrow.cli.ca;
 
 import harrow.crypto.BundleFiles;
 import harrow.crypto.CertificateAuthority;
+import harrow.crypto.Credential;
+import harrow.crypto.CredentialException;
 import harrow.crypto.CredentialFiles;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -70,31 +72,38 @@ final class Enrolment {
     }
   }
 
-  static void warnOfItsStore(CertificateAuthority ca, String name, PrintWriter err) {
-    if (ca.ledger().get(name) instanceof CertificateAuthority.Entry last && !last.revoked()) {
-      err.println(
-          "warning: a new key opens the store of %s only if %s; if in doubt, keep the key by `harrow ca request --same-key`"
-              .formatted(name, whatInheritingTakes(ca, name)));
+  /**
+   * Enters the device's credential, if one lies in that directory. It tells a ledger the key of a
+   * name that a deputy, another copy or an earlier version has issued.
+   */
+  static void consult(CertificateAuthority ca, Path directory, String name) {
+    try {
+      Credential held =
+          CredentialFiles.loadCredential(
+              directory.resolve(CredentialFiles.CREDENTIAL), ca.authority());
+      if (held.name().equals(name)) {
+        ca.acknowledge(held);
+      }
+    } catch (CredentialException absentOrForeign) {
+      // The ledger must then know the key itself.
     }
   }
 
-  private static String whatInheritingTakes(CertificateAuthority ca, String name) {
-    if (ca.isDeputy()) {
-      return "this deputy made the old one";
+  /** A request chooses the name, and so the directory: it must not spoil another device's. */
+  static void requireOwn(Path directory, Credential credential) throws IOException {
+    if (CredentialFiles.holdsAnotherKey(directory, credential.keys())) {
+      throw new IOException(directory + " holds another key: choose another --out");
     }
-    return ca.knowsKeyOf(name)
-        ? "`ca issue` made the old one, and its node and any deputy that made it had been upgraded"
-        : "a deputy of this version made the old one, since this authority has NO usable record of it";
   }
 
-  /** Issuing again changes grants or replaces a device, but takes nothing away from the old one. */
-  static void warnIfEnrolled(CertificateAuthority ca, String name, PrintWriter err) {
-    CertificateAuthority.Entry entry = ca.ledger().get(name);
-    if (entry != null && !entry.revoked()) {
-      err.println(
-          "warning: the earlier credential of "
-              + name
-              + " stays valid; to end it, revoke and issue again");
-    }
+  static void savePublicFiles(CertificateAuthority ca, Path directory, Credential credential)
+      throws IOException {
+    CredentialFiles.savePublicFiles(directory, credential, ca.authority(), ca.passFor(credential));
+  }
+
+  static void warnOfEarlierCredential(String name, PrintWriter err) {
+    err.println(
+        "warning: %s was enrolled already, so it keeps its key, and its earlier credential stays valid. To replace the device, or take a group from it, revoke %1$s and enrol a new name"
+            .formatted(name));
   }
 }

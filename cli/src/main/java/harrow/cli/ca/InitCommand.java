@@ -39,7 +39,7 @@ final class InitCommand implements Callable<Integer> {
         || Files.exists(directory.resolve(CredentialFiles.DEVICE_KEY))) {
       throw new IOException(directory + " belongs to a device: choose another directory");
     }
-    CertificateAuthority ca = CredentialFiles.newCa(Entropy.system());
+    CertificateAuthority ca = CertificateAuthority.create(Entropy.system());
     create(ca, passphrase.ifWanted());
     spec.commandLine()
         .getOut()

@@ -5,7 +5,6 @@ import harrow.crypto.CertificateAuthority;
 import harrow.crypto.CredentialException;
 import harrow.crypto.CredentialFiles;
 import harrow.crypto.TextFiles;
-import harrow.crypto.WarrantFiles;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.channels.FileChannel;
@@ -70,18 +69,6 @@ final class OpenAuthority implements AutoCloseable {
           "warning: "
               + e.getMessage()
               + "; it is begun afresh, and new devices will fetch the earlier credentials from their peers");
-    }
-  }
-
-  /** The same, with its deputies' warrants: all from which a new key may inherit a store. */
-  void recallAll(PrintWriter err) throws IOException {
-    recallIssued(err);
-    for (String deputy : WarrantFiles.deputiesOf(directory)) {
-      try {
-        ca.recall(WarrantFiles.load(WarrantFiles.ofDeputy(directory, deputy), ca.authority()));
-      } catch (CredentialException e) {
-        err.println("warning: " + e.getMessage() + "; no new key will open its devices' stores");
-      }
     }
   }
 

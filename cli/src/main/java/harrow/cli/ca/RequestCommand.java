@@ -37,7 +37,7 @@ final class RequestCommand implements Callable<Integer> {
 
   @Option(
       names = "--same-key",
-      description = "Use the key in DIR/NAME/ or DIR/, which keeps the node's store.")
+      description = "Use the key in DIR/NAME/ or DIR/, to be issued again.")
   private boolean sameKey;
 
   @Override
@@ -51,9 +51,6 @@ final class RequestCommand implements Callable<Integer> {
             ? CredentialFiles.loadDeviceKey(directory.resolve(CredentialFiles.DEVICE_KEY))
             : newKeyIn(directory);
     KeyRequest request = key.request(name);
-    if (sameKey) {
-      CredentialFiles.noteReissue(directory, key, name);
-    }
     try {
       CredentialFiles.saveRequest(file, request);
     } catch (IOException e) {

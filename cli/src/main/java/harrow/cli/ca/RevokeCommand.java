@@ -2,20 +2,16 @@ package harrow.cli.ca;
 
 import harrow.crypto.Authority;
 import harrow.crypto.CertificateAuthority;
-import harrow.crypto.CertificateAuthority.Entry;
 import harrow.crypto.CredentialFiles;
 import harrow.crypto.Revocation;
-import harrow.crypto.WarrantFiles;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -29,20 +25,18 @@ import picocli.CommandLine.Spec;
     name = "revoke",
     header = "Shut out a lost or stolen device.",
     description = {
-      "Writes DIR/NAME.revocation, which voids every credential that the name has had.",
+      "Writes DIR/NAME.revocation, which voids the name for ever.",
       "It takes effect once any one node is given it, by --socket or by `announce`.",
-      "The name can then be issued again, to a replacement."
+      "A replacement needs a new name, such as ben-2."
     },
     footerHeading = "%nExamples:%n",
     footer = {
       "  harrow ca revoke ca ben",
-      "  harrow ca revoke ca ben --socket /run/harrow/harrow.sock"
+      "  harrow ca revoke ca ben --socket /run/harrow/harrow.sock",
+      "  harrow ca revoke ca --deputy north --keep ana keys/north-01 --rest-lost"
     })
 @SuppressWarnings("NullAway.Init") // Picocli fills the fields.
 final class RevokeCommand implements Callable<Integer> {
-  /** It leaves the ledger's nine digits room for replacements. */
-  private static final int MAX_GENERATION = 900_000_000;
-
   @Spec private CommandSpec spec;
 
   @Parameters(index = "0", paramLabel = "CA_DIR", description = "From `harrow ca init`.")
@@ -58,16 +52,15 @@ final class RevokeCommand implements Callable<Integer> {
   private List<Path> credentials = new ArrayList<>();
 
   @Option(
-      names = "--generation",
-      paramLabel = "N",
-      description = "Revoke NAME up to generation N at least, for when CA_DIR is an old copy.")
+      names = "--unlisted",
+      description = "Revoke NAME although CA_DIR is an old copy that has never heard of it.")
+  private boolean unlisted;
+
+  /** Earlier versions needed it, and it now means just {@code --unlisted}. */
+  @Option(names = "--generation", hidden = true)
   private @Nullable Integer generation;
 
-  @Option(
-      names = "--deputy",
-      paramLabel = "DEPUTY",
-      description = "End this deputy, and void its names but for what CA_DIR has issued since.")
-  private List<String> deputies = new ArrayList<>();
+  @Mixin private final DeputyEnd deputyEnd = new DeputyEnd();
 
   @Option(names = "--out", paramLabel = "DIR", description = "Where to write. Default: here.")
   private Path out = Path.of("");
@@ -79,151 +72,66 @@ final class RevokeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (names.isEmpty() && credentials.isEmpty() && deputies.isEmpty()) {
+    deputyEnd.check(spec.commandLine());
+    if (names.isEmpty() && credentials.isEmpty() && !deputyEnd.isWanted()) {
       throw new ParameterException(spec.commandLine(), "name a device to revoke");
     }
-    if (generation != null
-        && (names.size() != 1 || generation < 0 || generation > MAX_GENERATION)) {
-      throw new ParameterException(
-          spec.commandLine(), "--generation takes one NAME, and a number up to " + MAX_GENERATION);
-    }
     PrintWriter say = spec.commandLine().getOut();
-    Revoked revoked = revoke();
-    List<Path> files = revoked.statements().stream().map(this::fileOf).toList();
+    Map<String, Revocation> revoked = revoke();
     if (socket == null) {
       say.println("no node knows yet: give it to any one with `harrow ca announce`");
-    } else {
-      AnnounceCommand.Answer answer = AnnounceCommand.announce(socket, files, say);
-      List<String> uncovered = new ArrayList<>();
-      answer
-          .uncovered()
-          .forEach((name, seen) -> {
-            if (!revoked.ledgerHas(name, seen)) {
-              uncovered.add(AnnounceCommand.notShutOut(name, seen));
-            }
-          });
-      uncovered.addAll(revoked.outrunBy(answer.voidBefore()));
-      List<String> failures = new ArrayList<>(answer.failures());
-      failures.addAll(doubts(revoked, answer.voidBefore()));
-      if (!uncovered.isEmpty()) {
-        failures.add(directory + " is an old copy: " + String.join("; ", uncovered));
-      }
-      if (!failures.isEmpty()) {
-        throw new IOException(String.join("; ", failures));
-      }
+      return 0;
+    }
+    List<Path> files = revoked.values().stream().map(this::fileOf).toList();
+    AnnounceCommand.Answer answer = AnnounceCommand.announce(socket, files, say);
+    List<String> failures = new ArrayList<>(answer.failures());
+    answer
+        .uncovered()
+        .forEach((name, seen) -> {
+          // A device that is kept is meant to have a later credential.
+          if (revoked.get(name) instanceof Revocation revocation && revocation.isLoss()) {
+            failures.add(AnnounceCommand.notShutOut(name, seen));
+          }
+        });
+    if (!failures.isEmpty()) {
+      throw new IOException(String.join("; ", failures));
     }
     return 0;
   }
 
-  /** An old copy signs the very statement that the node has, and nothing shows that it is old. */
-  private List<String> doubts(Revoked revoked, Map<String, Integer> voidAtNode) {
-    List<String> doubts = new ArrayList<>();
-    for (Revocation statement : revoked.statements()) {
-      String name = statement.name();
-      int last = voidAtNode.getOrDefault(name, -1);
-      if (last >= statement.generation()
-          && revoked.ledgerHad(name, last)
-          && revoked.named().contains(name)) {
-        doubts.add(
-            "nothing new was voided, and if %s is an old copy a replacement is NOT shut out: to be sure, run `harrow ca revoke CA_DIR %s --generation %d`"
-                .formatted(directory, name, last + 1));
-      }
-    }
-    return doubts;
-  }
-
-  /** The named were to be shut out altogether. The other statements only end a deputy. */
-  private record Revoked(
-      Map<String, Entry> ledgerBefore,
-      Map<String, Entry> ledger,
-      Set<String> named,
-      List<Revocation> statements) {
-    /** A node that had a revocation which the ledger lacked shows what else the ledger may lack. */
-    List<String> outrunBy(Map<String, Integer> voidAtNode) {
-      List<String> advice = new ArrayList<>();
-      for (Revocation statement : statements) {
-        int last = voidAtNode.getOrDefault(statement.name(), -1);
-        boolean isNews =
-            named.contains(statement.name())
-                ? last >= statement.generation() && !ledgerHad(statement.name(), last)
-                : !ledgerHas(statement.name(), last);
-        if (isNews) {
-          advice.add(
-              "%s was revoked after it was made, and a replacement is NOT shut out: run `harrow ca revoke CA_DIR %1$s --generation %2$d`"
-                  .formatted(statement.name(), last + 1));
-        }
-      }
-      return advice;
-    }
-
-    boolean ledgerHas(String name, int generation) {
-      return ledger.get(name) instanceof Entry entry && entry.generation() >= generation;
-    }
-
-    boolean ledgerHad(String name, int generation) {
-      return new Entry(generation, true).equals(ledgerBefore.get(name));
-    }
-  }
-
-  private Revoked revoke() throws IOException {
+  private Map<String, Revocation> revoke() throws IOException {
     try (OpenAuthority open = new OpenAuthority(directory, passphrase)) {
-      if (!deputies.isEmpty()) {
-        open.recallIssued(spec.commandLine().getErr());
-      }
       CertificateAuthority ca = open.ca();
-      List<Revocation> revocations = new ArrayList<>();
-      Map<String, Entry> before = Map.copyOf(ca.ledger());
+      Map<String, Revocation> revoked = new LinkedHashMap<>();
       for (String name : names) {
-        if (generation != null && !before.containsKey(name)) {
-          spec.commandLine()
-              .getErr()
-              .println(
-                  "warning: this authority has issued nothing to '" + name + "': check the name");
-        }
-        revocations.add(generation == null ? ca.revoke(name) : ca.revoke(name, generation));
+        revoked.put(name, revokeByName(ca, name));
       }
       for (Path file : credentials) {
-        revocations.add(ca.revoke(CredentialFiles.loadCredential(file, ca.authority())));
+        String name = CredentialFiles.loadCredential(file, ca.authority()).name();
+        revoked.put(name, ca.revokeUnchecked(name));
       }
-      Set<String> named = revocations.stream().map(Revocation::name).collect(Collectors.toSet());
-      for (String deputy : deputies) {
-        Path record = WarrantFiles.ofDeputy(directory, deputy);
-        if (Files.notExists(record)) {
-          throw new IOException(directory + " has appointed no deputy called " + deputy);
-        }
-        WarrantFiles.load(record, ca.authority()).forEach(it -> revocations.add(ca.revoke(it)));
-      }
-      warnOfHandovers(ca, revocations);
-      // Two for one name share a file, which must end up with the later.
-      revocations.removeIf(one ->
-          revocations.stream()
-              .anyMatch(other ->
-                  other.name().equals(one.name()) && other.generation() > one.generation()));
+      List<Revocation> ends = deputyEnd.sign(open, directory, out, spec.commandLine().getErr());
+      ends.forEach(each -> revoked.put(each.name(), each));
       open.saveLedger();
-      for (Revocation revocation : revocations) {
+      deputyEnd.handOut(open, out, spec.commandLine().getOut());
+      for (Revocation revocation : revoked.values()) {
         write(revocation, ca.authority());
       }
-      for (String deputy : deputies) {
-        WarrantFiles.markEnded(directory, deputy);
-      }
-      return new Revoked(before, ca.ledger(), named, revocations);
+      deputyEnd.markEnded(directory);
+      return revoked;
     }
   }
 
-  private void warnOfHandovers(CertificateAuthority ca, List<Revocation> revocations) {
-    List<String> handedOver =
-        revocations.stream()
-            .filter(each -> !Revocation.supersedesOnly(each.generation()))
-            .map(Revocation::name)
-            .filter(name -> ca.ledger().get(name) instanceof Entry last && !last.revoked())
-            .toList();
-    if (!handedOver.isEmpty()) {
+  private Revocation revokeByName(CertificateAuthority ca, String name) {
+    if (!unlisted && generation == null) {
+      return ca.revoke(name);
+    }
+    if (!ca.ledger().containsKey(name)) {
       spec.commandLine()
           .getErr()
-          .println(
-              "warning: these count as lost even if a later deputy has issued them again, so announcing this voids what they saved before that: "
-                  + String.join(", ", handedOver));
+          .println("warning: this authority has issued nothing to '" + name + "': check the name");
     }
+    return ca.revokeUnchecked(name);
   }
 
   /**

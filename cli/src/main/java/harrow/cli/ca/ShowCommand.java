@@ -39,7 +39,13 @@ import picocli.CommandLine.Spec;
 @SuppressWarnings("NullAway.Init") // Picocli fills the fields.
 final class ShowCommand implements Callable<Integer> {
   record OfCredential(
-      String kind, String name, List<String> groups, int generation, String id, String authority) {}
+      String kind,
+      String name,
+      List<String> groups,
+      int generation,
+      String id,
+      String key,
+      String authority) {}
 
   record OfAuthority(
       String kind,
@@ -66,7 +72,8 @@ final class ShowCommand implements Callable<Integer> {
 
   record OfRequest(String kind, String name, String fingerprint) {}
 
-  record OfRevocation(String kind, String name, int generation, String authority) {}
+  record OfRevocation(
+      String kind, String name, int generation, List<String> spares, String authority) {}
 
   @Spec private CommandSpec spec;
 
@@ -164,7 +171,13 @@ final class ShowCommand implements Callable<Integer> {
     Authority authority = authorityFor(file);
     Credential it = CredentialFiles.loadCredential(file, authority);
     return new OfCredential(
-        "credential", it.name(), it.grants(), it.generation(), it.id(), authority.fingerprint());
+        "credential",
+        it.name(),
+        it.grants(),
+        it.generation(),
+        it.id(),
+        it.keys().fingerprint(),
+        authority.fingerprint());
   }
 
   private static Record ofRequest(Path file) throws IOException {
@@ -178,7 +191,8 @@ final class ShowCommand implements Callable<Integer> {
         authority
             .checkRevocation(CredentialFiles.loadRevocation(path))
             .orElseThrow(() -> new IOException(path + " is damaged, or from another authority"));
-    return new OfRevocation("revocation", it.name(), it.generation(), authority.fingerprint());
+    return new OfRevocation(
+        "revocation", it.name(), it.generation(), it.spared(), authority.fingerprint());
   }
 
   private Authority authorityFor(Path file) throws IOException {

@@ -1,10 +1,9 @@
 package harrow.cli.ca;
 
+import harrow.crypto.CertificateAuthority;
 import harrow.crypto.Credential;
 import harrow.crypto.CredentialFiles;
-import harrow.crypto.Inheritance;
 import harrow.crypto.KeyRequest;
-import harrow.crypto.Pass;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -43,24 +42,21 @@ final class SignCommand implements Callable<Integer> {
     enrolment.check(spec.commandLine());
     KeyRequest request = CredentialFiles.loadRequest(file);
     Path out = enrolment.directoryOf(request.name());
-    // The request chooses the name, and so the directory: it must not spoil another device's.
-    if (CredentialFiles.holdsAnotherKey(out, request)) {
-      throw new IOException(out + " holds another key: choose another --out");
-    }
     try (OpenAuthority open = new OpenAuthority(directory, passphrase)) {
-      open.recallAll(spec.commandLine().getErr());
-      Enrolment.warnIfEnrolled(open.ca(), request.name(), spec.commandLine().getErr());
-      Enrolment.warnOfItsStore(open.ca(), request.name(), spec.commandLine().getErr());
-      Inheritance inheritance = open.ca().inheritanceOf(request.name());
-      Credential credential = open.ca().sign(request, enrolment.grants());
+      CertificateAuthority ca = open.ca();
+      open.recallIssued(spec.commandLine().getErr());
+      Enrolment.consult(ca, file.resolveSibling(""), request.name());
+      Enrolment.consult(ca, out, request.name());
+      boolean wasEnrolled = !ca.isFree(request.name());
+      Credential credential = ca.sign(request, enrolment.grants());
+      Enrolment.requireOwn(out, credential);
       open.saveLedger();
       open.saveIssued();
-      CredentialFiles.saveCredential(out, credential, open.ca().authority());
-      inheritance.save(out, credential);
-      if (open.ca().passFor(request, credential).orElse(null) instanceof Pass pass) {
-        pass.save(out);
+      Enrolment.savePublicFiles(ca, out, credential);
+      enrolment.preload(ca, List.of(request.name()));
+      if (wasEnrolled) {
+        Enrolment.warnOfEarlierCredential(request.name(), spec.commandLine().getErr());
       }
-      enrolment.preload(open.ca(), List.of(request.name()));
     }
     PrintWriter say = spec.commandLine().getOut();
     say.println(

@@ -6,6 +6,7 @@ import harrow.cli.node.Machine.Device;
 import harrow.cli.node.Machine.Ended;
 import harrow.crypto.CertificateAuthority;
 import harrow.crypto.CredentialFiles;
+import harrow.crypto.EarlierAuthority;
 import harrow.crypto.Entropy;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,72 +38,47 @@ class AnnounceIT {
   }
 
   @Test
-  void anOldCopyOfADeputyIsToldWhichGenerationItMissed() throws Exception {
+  void anOldCopyOfADeputyShutsOutWhatItHasForgotten() throws Exception {
     CertificateAuthority deputy = useADeputy();
-    deputy.revoke("ben");
-    Path later = directory.resolve("later");
-    CredentialFiles.saveIdentity(later, deputy.issue("ben", List.of("ops"), Entropy.system()));
+    EarlierAuthority.revoke(deputy, "ben");
     try (Line atAna = ana.start().connect().join();
-        Line _ = ben.with("credentials", later).start().connect().join()) {
+        Line _ = startBenFrom(deputy)) {
       atAna.awaitMembers(2);
 
-      Ended missed = revoke("ben");
-      assertThat(missed.status()).isOne();
-      assertThat(missed.output()).contains("ben --generation 100");
-      assertThat(harrow("ca", "announce", directory + "/ben.revocation").output())
-          .contains("warning", "ben --generation 100");
-      assertThat(harrow("status").output())
-          .contains("ben (generation 100)")
-          .doesNotContain("Revoked: ben");
-
-      assertThat(revoke("ben", "--generation=100").status()).isZero();
+      assertThat(revoke("ben").status()).isZero();
       atAna.awaitMembers(1);
       assertThat(harrow("status").output()).contains("Revoked: ben");
     }
   }
 
   @Test
-  void aNodeThatNeverMetTheReplacementStillShowsThatTheDeputyIsAnOldCopy() throws Exception {
-    CertificateAuthority earlier = useADeputy();
-    ana.start();
-    assertThat(revoke("ben").status()).isZero();
-    Ended repeated = revoke("ben");
-    assertThat(repeated.status()).isOne();
-
-    CredentialFiles.saveLedger(signer, earlier);
-    Ended missed = revoke("ben");
-    assertThat(missed.status()).isOne();
-    assertThat(missed.output()).contains("old copy", "ben --generation 100");
-    assertThat(repeated.output()).contains("knew already");
-
-    Ended mended = revoke("ben", "--generation=100");
-    assertThat(mended.status()).isZero();
-    assertThat(mended.output()).doesNotContain("knew already");
-  }
-
-  @Test
-  void andSoItDoesAtASecondTry() throws Exception {
-    CertificateAuthority earlier = useADeputy();
-    ana.start();
-    assertThat(revoke("ben").status()).isZero();
-    CredentialFiles.saveLedger(signer, earlier);
-    machine.run(
-        "", machine.launcher, "ca", "revoke", signer.toString(), "ben", "--out=" + directory);
-
-    Ended missed = revoke("ben");
-    assertThat(missed.status()).isOne();
-    assertThat(missed.output()).contains("old copy", "ben --generation 100");
-  }
-
-  @Test
-  void andIfTheCopyWasMadeBetweenARevocationAndAReissue() throws Exception {
+  void aDeputyIsToldOfACredentialBeyondItsWarrant() throws Exception {
     useADeputy();
-    ana.start();
-    assertThat(revoke("ben").status()).isZero();
+    try (Line atAna = ana.start().connect().join();
+        Line _ = startBenFrom(machine.ca())) {
+      atAna.awaitMembers(2);
 
-    Ended missed = revoke("ben");
-    assertThat(missed.status()).isOne();
-    assertThat(missed.output()).contains("nothing new was voided", "ben --generation 100");
+      Ended missed = revoke("ben");
+      assertThat(missed.status()).isOne();
+      assertThat(missed.output()).contains("NOT shut out");
+      assertThat(harrow("ca", "announce", directory + "/ben.revocation").output())
+          .contains("warning", "NOT shut out");
+      assertThat(harrow("status").output())
+          .contains("ben (generation 1100)")
+          .doesNotContain("Revoked: ben");
+
+      signer = directory.resolve("ca");
+      assertThat(revoke("ben").status()).isZero();
+      atAna.awaitMembers(1);
+      assertThat(harrow("status").output()).contains("Revoked: ben");
+    }
+  }
+
+  private Line startBenFrom(CertificateAuthority issuer) throws Exception {
+    Path later = directory.resolve("later");
+    CredentialFiles.saveIdentity(
+        later, EarlierAuthority.issue(issuer, "ben", List.of("ops"), Entropy.system()));
+    return ben.with("credentials", later).start().connect().join();
   }
 
   @Test
@@ -171,20 +147,22 @@ class AnnounceIT {
   }
 
   @Test
-  void endingADeputyBlamesNobodyForTheDeviceThatWasIssuedAgainToOutlastIt() throws Exception {
-    for (String verb : List.of("appoint %s/ca north --out %1$s", "issue %s/ca --out %1$s/again")) {
-      machine.run(
-          "",
-          (machine.launcher + " ca " + verb.formatted(directory) + " --groups ops ben").split(" "));
+  void endingADeputyBlamesNobodyForTheDeviceThatIsKept() throws Exception {
+    String keep = "--keep=" + ben.home;
+    for (String verb :
+        List.of(
+            "appoint %s/ca north --out %1$s --groups ops ben",
+            "revoke %s/ca --deputy north --out %1$s " + keep)) {
+      machine.run("", (machine.launcher + " ca " + verb.formatted(directory)).split(" "));
     }
-    ben.with("credentials", directory.resolve("again/ben"));
     try (Line atAna = ana.start().connect().join();
         Line _ = ben.start().connect().join()) {
       atAna.awaitMembers(2);
 
-      Ended ended = revoke("--deputy=north");
-      assertThat(ended.output()).doesNotContain("old copy");
+      Ended ended = revoke("--deputy=north", keep);
+      assertThat(ended.output()).doesNotContain("NOT shut out");
       assertThat(ended.status()).isZero();
+      assertThat(ben.connect().status().get("revoked_up_to").get("ben").asInt()).isEqualTo(1098);
     }
   }
 
@@ -194,7 +172,7 @@ class AnnounceIT {
     List<String> line = new ArrayList<>(List.of(machine.launcher, "ca", "announce"));
     for (int i = 0; i < 100; i++) {
       Path file = directory.resolve("lost-" + i + ".revocation");
-      CredentialFiles.saveRevocation(file, machine.ca().revoke("lost-" + i, 0));
+      CredentialFiles.saveRevocation(file, machine.ca().revokeUnchecked("lost-" + i));
       line.add(file.toString());
     }
     Path slow = directory.resolve("slow.sock");
@@ -216,7 +194,7 @@ class AnnounceIT {
     List<String> line = new ArrayList<>(List.of(machine.launcher, "ca", "announce"));
     for (int i = 0; i < 600; i++) {
       Path file = directory.resolve("lost-" + i + ".revocation");
-      CredentialFiles.saveRevocation(file, machine.ca().revoke("lost-" + i, 0));
+      CredentialFiles.saveRevocation(file, machine.ca().revokeUnchecked("lost-" + i));
       line.add(file.toString());
     }
     line.add("--socket=" + ana.socket);
@@ -231,7 +209,6 @@ class AnnounceIT {
     }
   }
 
-  /** A deputy follows no clock, so it revokes only as far as its ledger goes. */
   private CertificateAuthority useADeputy() throws Exception {
     var deputy = machine.ca().appoint(List.of("ben"), List.of("ops"), Entropy.system());
     signer = directory.resolve("deputy");

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.cli.node.Machine.Device;
 import harrow.crypto.CredentialFiles;
+import harrow.crypto.EarlierAuthority;
 import harrow.crypto.Entropy;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -39,7 +40,7 @@ class RestartIT {
 
     Path ungranted = directory.resolve("ungranted");
     CredentialFiles.saveIdentity(
-        ungranted, machine.ca().issue("ana", List.of("other"), Entropy.system()));
+        ungranted, EarlierAuthority.issue(machine.ca(), "ana", List.of("other"), Entropy.system()));
     restart(ana.with("credentials", ungranted));
     for (Process command : commands) {
       assertThat(command.waitFor()).isOne();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.cli.node.Machine.Device;
 import harrow.crypto.CredentialFiles;
+import harrow.crypto.EarlierAuthority;
 import harrow.crypto.Entropy;
 import java.io.IOException;
 import java.net.Socket;
@@ -169,7 +170,7 @@ class ScarcityIT {
     ana.kill();
     Path narrower = ana.home.resolve("narrower");
     CredentialFiles.saveIdentity(
-        narrower, machine.ca().issue("bo", List.of("medics"), Entropy.system()));
+        narrower, EarlierAuthority.issue(machine.ca(), "bo", List.of("medics"), Entropy.system()));
     ana.with("credentials", narrower).start();
     assertThat(bridge.waitFor()).isOne();
     assertThat(new String(bridge.getErrorStream().readAllBytes(), UTF_8)).contains("not granted");

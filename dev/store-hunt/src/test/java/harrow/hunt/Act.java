@@ -25,7 +25,7 @@ enum Act {
   /** The machine loses its power, and with it its uptime. */
   REBOOT(2),
   SET_CLOCK(1),
-  /** The device is lost. Its name is revoked, and issued to a new one. */
+  /** The device is lost. Its name is revoked, and issued to a new one, as by an earlier version. */
   REISSUE(1),
 
   BACK_UP(2),

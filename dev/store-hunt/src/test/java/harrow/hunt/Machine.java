@@ -4,6 +4,7 @@ import static harrow.hunt.World.GROUP;
 import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.station.Agenda.SECOND;
 
+import harrow.crypto.EarlierAuthority;
 import harrow.crypto.Entropy;
 import harrow.crypto.Identity;
 import harrow.hunt.Fact.Change;
@@ -109,13 +110,14 @@ final class Machine implements Network.Program {
   /** Gives it a new credential, and returns the revocation of the old one. */
   byte[] reissue() {
     note(Change.REVOKED);
-    byte[] revocation = world.authority.revoke(role.name()).encode();
+    byte[] revocation = EarlierAuthority.revoke(world.authority, role.name()).encode();
     identity = issue();
     return revocation;
   }
 
   private Identity issue() {
-    return world.authority.issue(role.name(), List.of(GROUP), world.entropy(role.name() + runs));
+    return EarlierAuthority.issue(
+        world.authority, role.name(), List.of(GROUP), world.entropy(role.name() + runs));
   }
 
   void forgetUptime() {

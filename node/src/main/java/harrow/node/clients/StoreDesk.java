@@ -229,9 +229,11 @@ final class StoreDesk implements Bulk.Listener {
       revoked = latest;
       authors.revoke(latest);
       Map<String, Integer> lost = bulk.lost();
+      var sparing = bulk.sparing();
       store.write(
           replicas -> {
             replicas.lose(lost);
+            replicas.spare(sparing);
             replicas.revoke(latest);
             return true;
           },

@@ -209,8 +209,7 @@ class LeftOutTest {
   }
 
   @Test
-  @OpenBug(id = "B520", failsWith = "may_have_belonged .cy.")
-  void norDoesANewKey() {
+  void norDoesBeingIssuedAgain() {
     Client reader = arrive();
     keep("order");
     disks.get("cy").close();

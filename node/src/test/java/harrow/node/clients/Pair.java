@@ -147,9 +147,9 @@ final class Pair {
     runUntil(() -> nowUs >= endUs);
   }
 
-  /** It has that key from its next restart on. */
+  /** It has that credential from its next restart on. */
   void issueAgain(String name) {
-    identities.put(name, ca.issueInLine(name, List.of(GROUP + "*"), entropy));
+    identities.compute(name, (_, was) -> was.under(ca.signAgain(name, List.of(GROUP + "*"))));
   }
 
   private Switchboard start(String name, int host, int peer) {

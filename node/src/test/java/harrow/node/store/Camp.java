@@ -5,6 +5,7 @@ import static harrow.protocol.station.Agenda.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import harrow.crypto.CertificateAuthority;
+import harrow.crypto.EarlierAuthority;
 import harrow.crypto.Entropy;
 import harrow.crypto.Identity;
 import harrow.protocol.api.Bulk;
@@ -286,7 +287,7 @@ final class Camp implements AutoCloseable {
   }
 
   Node node(String name, long wallErrorUs) {
-    return node(ca.issue(name, List.of(GROUP), entropy), wallErrorUs);
+    return node(EarlierAuthority.issue(ca, name, List.of(GROUP), entropy), wallErrorUs);
   }
 
   Node node(Identity identity, long wallErrorUs) {

@@ -4,6 +4,7 @@ import static harrow.protocol.station.Agenda.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import harrow.crypto.EarlierAuthority;
 import harrow.crypto.Entropy;
 import harrow.node.store.Camp.Node;
 import harrow.protocol.api.Payload;
@@ -190,7 +191,8 @@ class EmptiedAuthorTest extends KeptCamp {
     Node restored = camp.node(camp.ca.issue("di", List.of(Camp.GROUP), Entropy.seeded(7)), 0);
     restored.kill();
     var _ = camp.ca.appoint(List.of("di"), List.of(Camp.GROUP), camp.entropy);
-    Node later = camp.node(camp.ca.issue("di", List.of(Camp.GROUP), Entropy.seeded(7)), 0);
+    Node later =
+        camp.node(EarlierAuthority.issue(camp.ca, "di", List.of(Camp.GROUP), Entropy.seeded(7)), 0);
     meet(List.of(ana, bo, cy, later), List.of());
     if (hasTombstone) {
       send(later, "wait", 2 * HOUR_S, "order");

@@ -1,9 +1,9 @@
 package harrow.node.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import harrow.crypto.CertificateAuthority;
+import harrow.crypto.EarlierAuthority;
 import harrow.crypto.Entropy;
 import harrow.crypto.Revocation;
 import harrow.node.store.Camp.Node;
@@ -15,7 +15,6 @@ import harrow.protocol.store.Will;
 import harrow.testing.OpenBug;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -47,7 +46,7 @@ class ReissueTest extends KeptCamp {
     send(ana, "order");
     bo.kill();
     Node again = camp.node("bo");
-    announce(deputy.revoke("bo", 300), ana, again, cy);
+    announce(EarlierAuthority.revoke(deputy, "bo", 300), ana, again, cy);
     camp.link(ana, cy);
     camp.settle();
     meet(List.of(ana, again, cy), List.of());
@@ -67,7 +66,7 @@ class ReissueTest extends KeptCamp {
     send(ana, "order");
     bo.kill();
     Node again = camp.node("bo");
-    var lost = Map.of("bo", deputy.revoke("bo").generation());
+    var lost = Map.of("bo", EarlierAuthority.revoke(deputy, "bo").generation());
     List.of(ana, again).forEach(node -> node.replicas.lose(lost));
     end(deputy, ana, again);
 
@@ -87,7 +86,7 @@ class ReissueTest extends KeptCamp {
     camp.link(di, ana);
     camp.settle();
     di.kill();
-    Node again = camp.node(camp.ca.issue("di", GRANTS, Entropy.seeded(7)), 0);
+    Node again = camp.node(EarlierAuthority.issue(camp.ca, "di", GRANTS, Entropy.seeded(7)), 0);
     meet(List.of(ana, again), List.of());
     camp.settle();
     again.kill();
@@ -104,86 +103,20 @@ class ReissueTest extends KeptCamp {
   }
 
   @Test
-  void aNewKeyOpensTheStoreUnlessItsNameWasRevoked() {
+  void itsStoreOpensWhoeverHasIssuedItAgain() {
     Node first = issueDi();
     first.put("ford", "closed");
     first.kill();
-    Node second = issueDi();
-    assertThat(second.identity.credential().hasKeysOf(first.identity.credential())).isFalse();
-    assertThat(second.values()).containsEntry("ford", "closed");
-    second.kill();
-    var _ = camp.ca.revoke("di");
-    assertThat(issueDi().values()).isEmpty();
-  }
-
-  @Test
-  void andOneOfAKeyThatAnEarlierVersionIssued() {
-    Node first = camp.node("di");
-    first.put("ford", "closed");
-    first.kill();
-    var _ = camp.ca.issueInLine("di", GRANTS, camp.entropy);
-
-    assertThat(issueDi().values()).containsEntry("ford", "closed");
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {0, 1, 8})
-  void andOneOfAKeyThatADeputyMade(int replacements) {
     var deputy = camp.ca.appoint(List.of("di"), GRANTS, camp.entropy);
-    for (int i = 0; i < replacements; i++) {
-      var _ = deputy.revoke(deputy.issueInLine("di", GRANTS, camp.entropy).credential());
+
+    for (var issuer : List.of(camp.ca, deputy)) {
+      Node again = camp.node(issuer.issue("di", GRANTS, Entropy.seeded(7)), 0);
+      assertThat(again.values()).containsEntry("ford", "closed");
+      again.kill();
     }
-    Node first = camp.node(deputy.issueInLine("di", GRANTS, camp.entropy), 0);
-    first.put("ford", "closed");
-    first.kill();
-
-    assertThat(issueDi().values()).containsEntry("ford", "closed");
   }
 
   @Test
-  @OpenBug(id = "B1124", failsWith = "closed")
-  void butNotOneThatTheDeputyHasRevoked() {
-    var deputy = camp.ca.appoint(List.of("di"), GRANTS, camp.entropy);
-    Node lost = camp.node(deputy.issueInLine("di", GRANTS, camp.entropy), 0);
-    lost.put("ford", "closed");
-    lost.kill();
-    var _ = deputy.revoke("di");
-
-    assertThat(issueDi().values()).isEmpty();
-  }
-
-  @Test
-  @OpenBug(id = "B520", failsWith = "closed")
-  void andSoDoesADeputysKey() {
-    Node first = issueDi();
-    first.put("ford", "closed");
-    first.kill();
-    var deputy = camp.ca.appoint(List.of("di"), GRANTS, camp.entropy);
-
-    assertThat(camp.node(deputy.issueInLine("di", GRANTS, camp.entropy), 0).values())
-        .containsEntry("ford", "closed");
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {0, 1, 3})
-  void itOpensTheLatestStoreHoweverManyDeputiesItsNameHasHad(int issuer) {
-    Node first = issueDi();
-    first.put("ford", "open");
-    first.kill();
-    for (int i = 0; i < 4; i++) {
-      var deputy = camp.ca.appoint(List.of("di"), GRANTS, camp.entropy);
-      if (i == issuer) {
-        Node second = camp.node(deputy.issueInLine("di", GRANTS, camp.entropy), 0);
-        second.put("ford", "closed");
-        second.kill();
-      }
-    }
-
-    assertThat(issueDi().values()).containsEntry("ford", "closed");
-  }
-
-  @Test
-  @OpenBug(id = "B1021", failsWith = "order")
   void whatItSignedStandsIfTheNextDeputyHasIssuedItAgain() {
     var first = camp.ca.appoint(List.of("di"), GRANTS, camp.entropy);
     Node di = camp.node(first.issue("di", GRANTS, Entropy.seeded(7)), 0);
@@ -193,7 +126,7 @@ class ReissueTest extends KeptCamp {
     var next = camp.ca.appoint(List.of("di"), GRANTS, camp.entropy);
     Node again = camp.node(next.issue("di", GRANTS, Entropy.seeded(7)), 0);
 
-    end(first, ana, again);
+    keep(first, again, ana, again);
     meet(List.of(ana, again), List.of());
     camp.link(again, ana);
     camp.settle();
@@ -201,45 +134,6 @@ class ReissueTest extends KeptCamp {
     assertThat(told(ana)).containsExactly("order");
   }
 
-  @Test
-  void anEarlierVersionsStoreNeedOnlyHaveBeenOpened() throws IOException {
-    Node first = leaveAnEarlierVersionsStore();
-    camp.node(first.identity, 0).kill();
-
-    Node second = issueDi();
-    assertThat(second.values()).containsEntry("ford", "closed");
-    assertThat(second.warnings).isEmpty();
-  }
-
-  @Test
-  void orElseTheNodeSaysThatItCannotOpenIt() throws IOException {
-    Node first = leaveAnEarlierVersionsStore();
-
-    Node second = issueDi();
-    assertThat(second.warnings).singleElement().asString().contains("another key");
-    second.put("road", "open");
-    second.kill();
-    removeKeyFilesOf(second);
-    assertThat(camp.node(first.identity, 0).values()).containsEntry("ford", "closed");
-  }
-
-  private Node leaveAnEarlierVersionsStore() throws IOException {
-    Node first = issueDi();
-    first.put("ford", "closed");
-    first.kill();
-    removeKeyFilesOf(first);
-    return first;
-  }
-
-  private static void removeKeyFilesOf(Node node) throws IOException {
-    try (var files = Files.walk(node.home)) {
-      for (Path file : files.filter(each -> each.toString().contains(".key")).toList()) {
-        Files.delete(file);
-      }
-    }
-  }
-
-  /** Cy, like a node of an earlier version, cannot tell the deputy's end from a loss. */
   @ParameterizedTest
   @ValueSource(longs = {0, 1})
   void aMemberThatWasAwayClearsNoneOfItsValues(long claim) {
@@ -255,14 +149,14 @@ class ReissueTest extends KeptCamp {
     camp.settle();
     di.kill();
     ana.put("ford-0", "open");
-    Node again = camp.node(camp.ca.issue("di", GRANTS, Entropy.seeded(7)), 0);
+    Node again = camp.node(EarlierAuthority.issue(camp.ca, "di", GRANTS, Entropy.seeded(7)), 0);
     meet(List.of(ana, again), List.of());
     camp.settle();
     camp.link(again, ana);
     camp.settle();
     again.kill();
 
-    end(deputy, ana, cy);
+    keep(deputy, again, ana, cy);
     camp.settle();
     camp.link(ana, cy);
     camp.settle();
@@ -300,13 +194,13 @@ class ReissueTest extends KeptCamp {
       ana.tell(replica -> replica.claims().fire(id, 0));
     }
     for (int i = 1; i < issues; i++) {
-      Node between = camp.node(camp.ca.issue("di", GRANTS, Entropy.seeded(7)), 0);
+      Node between = camp.node(EarlierAuthority.issue(camp.ca, "di", GRANTS, Entropy.seeded(7)), 0);
       camp.link(between, cy);
       camp.settle();
       between.kill();
       var _ = camp.ca.appoint(List.of("di"), GRANTS, camp.entropy);
     }
-    Node again = camp.node(camp.ca.issue("di", GRANTS, Entropy.seeded(7)), 0);
+    Node again = camp.node(EarlierAuthority.issue(camp.ca, "di", GRANTS, Entropy.seeded(7)), 0);
     var gate = stampOf(again, "gate");
     camp.link(again, cy);
     camp.settle();
@@ -324,7 +218,7 @@ class ReissueTest extends KeptCamp {
     var _ = camp.ca.appoint(List.of("di"), GRANTS, camp.entropy);
     var put = di.put("ford", "closed").record();
     di.kill();
-    Node again = camp.node(camp.ca.issue("di", GRANTS, Entropy.seeded(7)), 0);
+    Node again = camp.node(EarlierAuthority.issue(camp.ca, "di", GRANTS, Entropy.seeded(7)), 0);
     camp.link(again, ana);
     camp.settle();
 
@@ -343,20 +237,42 @@ class ReissueTest extends KeptCamp {
   }
 
   @Test
-  @OpenBug(id = "B432", failsWith = "size")
-  void norIfItHasYetToSignThemAgain() {
-    Node di = camp.node(camp.ca.issue("di", GRANTS, Entropy.seeded(7)), 0);
+  void whatAKeptDeviceSavedStandsThoughNobodyHasMetItsNextCredential() {
     var deputy = camp.ca.appoint(List.of("di"), GRANTS, camp.entropy);
+    Node di = camp.node(deputy.issue("di", GRANTS, camp.entropy), 0);
+    meet(List.of(ana, bo, cy, di), List.of());
     di.put("ford", "closed");
+    di.put(Camp.expiring("gate", "open", HOUR_S));
+    send(di, "order");
     camp.link(di, ana);
     camp.settle();
     di.kill();
-    var _ = camp.ca.issue("di", GRANTS, Entropy.seeded(7));
 
-    end(deputy, ana);
+    keep(deputy, di, ana, cy);
+    camp.settle();
+    meet(List.of(ana, bo, cy), List.of());
+    camp.link(ana, cy);
     camp.settle();
 
-    assertThat(ana.values()).hasSize(1);
+    assertThat(cy.values()).isEqualTo(Map.of("ford", "closed", "gate", "open"));
+    assertThat(ana.values()).isEqualTo(cy.values());
+    assertThat(told(cy)).containsExactly("order");
+  }
+
+  @Test
+  void butNotWhatAnotherKeySavedUnderItsName() {
+    var deputy = camp.ca.appoint(List.of("di"), GRANTS, camp.entropy);
+    Node thief = camp.node(deputy.issue("di", GRANTS, camp.entropy), 0);
+    thief.put("ford", "open");
+    camp.link(thief, ana);
+    camp.settle();
+    thief.kill();
+    var kept = EarlierAuthority.issue(deputy, "di", GRANTS, camp.entropy).credential();
+
+    announce(camp.ca.keep(deputy.warrants().getFirst(), List.of(kept)).end(), ana);
+    camp.settle();
+
+    assertThat(ana.values()).isEmpty();
   }
 
   @Test
@@ -374,26 +290,11 @@ class ReissueTest extends KeptCamp {
   }
 
   @Test
-  void aKeyThatCouldNotBeReadAtTheStartIsNotOverwritten() throws IOException {
-    Node first = issueDi();
-    first.put("ford", "closed");
-    first.kill();
-    Path aside = Files.move(first.home, first.home.resolveSibling("aside"));
-    Files.createFile(first.home);
-    Node second = issueDi();
-    Files.delete(first.home);
-    Files.move(aside, first.home);
-    assertThatThrownBy(() -> second.put("road", "open")).hasMessageContaining("restart");
-    second.reboot();
-    assertThat(second.values()).containsEntry("ford", "closed");
-  }
-
-  @Test
   void itsValuesOutlastAnEndThatItHearsOfBeforeItsRestart() {
     Node di = camp.node(camp.ca.issue("di", GRANTS, Entropy.seeded(7)), 0);
     di.put("ford", "closed");
     var deputy = camp.ca.appoint(List.of("di"), GRANTS, camp.entropy);
-    var next = camp.ca.issue("di", GRANTS, Entropy.seeded(7));
+    var next = EarlierAuthority.issue(camp.ca, "di", GRANTS, Entropy.seeded(7));
     end(deputy, di);
     camp.settle();
     di.kill();
@@ -403,34 +304,25 @@ class ReissueTest extends KeptCamp {
     assertThat(again.values()).containsEntry("ford", "closed");
   }
 
-  @Test
-  @OpenBug(id = "B437", failsWith = "closed")
-  void itKeepsWhatAThiefOverwritesOfItsEarlierKeys() {
-    Node first = issueDi();
-    first.put("ford", "closed");
-    first.kill();
-    Node second = issueDi();
-    camp.link(second, bo);
-    camp.settle();
-    bo.put("ford", "open");
-    camp.settle();
-    revoke(bo, second);
-    camp.settle();
-    assertThat(second.page().values().getLast().record().draft().payload().bytes())
-        .asString()
-        .isEqualTo("closed");
-  }
-
   private Node issueDi() {
-    return camp.node(camp.ca.issueInLine("di", GRANTS, camp.entropy), 0);
+    return camp.node(camp.ca.issue("di", GRANTS, Entropy.seeded(7)), 0);
   }
 
+  private void keep(CertificateAuthority deputy, Node device, Node... informed) {
+    var held = List.of(device.identity.credential());
+    announce(camp.ca.keep(deputy.warrants().getFirst(), held).end(), informed);
+  }
+
+  /** As an earlier version did, which listed no key. */
   private void end(CertificateAuthority deputy, Node... informed) {
-    announce(camp.ca.revoke(deputy.warrants().getFirst()), informed);
+    announce(EarlierAuthority.end(camp.ca, deputy.warrants().getFirst()), informed);
   }
 
   private static void announce(Revocation revocation, Node... informed) {
     for (Node node : informed) {
+      if (revocation.sparesKeys()) {
+        node.replicas.spare(Map.of(revocation.name(), revocation));
+      }
       node.replicas.transact(
           () -> node.replicas.revoke(Map.of(revocation.name(), revocation.generation())));
     }

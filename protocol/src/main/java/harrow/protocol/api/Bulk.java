@@ -1,5 +1,6 @@
 package harrow.protocol.api;
 
+import harrow.crypto.Revocation;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -81,6 +82,9 @@ public interface Bulk {
 
   /** The same for those that were revoked as lost (R8). It changes only with {@link #revoked}. */
   Map<String, Integer> lost();
+
+  /** By name, the revocations that spare keys (X1). It changes only with {@link #revoked}. */
+  Map<String, Revocation> sparing();
 
   /**
    * It is the same object until something changes, and {@link Belonging#UNKNOWN} outside the group.

@@ -84,7 +84,7 @@ public final class Revocations {
   private void keep(Revocation revocation) {
     BinaryOperator<Revocation> later = (held, next) -> next.supersedes(held) ? next : held;
     byName.merge(revocation.name(), revocation, later);
-    if (!Revocation.supersedesOnly(revocation.generation())) {
+    if (revocation.isLoss()) {
       losses.merge(revocation.name(), revocation, later);
     }
   }
@@ -155,6 +155,13 @@ public final class Revocations {
   /** The last generation of each name that was revoked as lost. */
   public Map<String, Integer> losses() {
     return generationsOf(losses);
+  }
+
+  /** The ends of deputies that spare a name's keys, unless the name has been revoked since. */
+  public Map<String, Revocation> sparing() {
+    Map<String, Revocation> sparing = new TreeMap<>(byName);
+    sparing.values().removeIf(each -> !each.sparesKeys());
+    return sparing;
   }
 
   private static Map<String, Integer> generationsOf(Map<String, Revocation> revocations) {

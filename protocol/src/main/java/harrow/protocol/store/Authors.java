@@ -2,6 +2,7 @@ package harrow.protocol.store;
 
 import harrow.crypto.Authority;
 import harrow.crypto.Credential;
+import harrow.crypto.Revocation;
 import harrow.protocol.wire.MalformedException;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -16,6 +17,7 @@ public final class Authors {
   private final Map<ByteBuffer, Credential> checked = new HashMap<>();
   private Map<String, Integer> revoked = Map.of();
   private Map<String, Integer> lost = Map.of();
+  private Map<String, Revocation> sparing = Map.of();
 
   public Authors(Authority authority) {
     this.authority = authority;
@@ -28,6 +30,21 @@ public final class Authors {
 
   void lose(Map<String, Integer> generations) {
     lost = generations;
+  }
+
+  void spare(Map<String, Revocation> byName) {
+    sparing = byName;
+  }
+
+  /** Whether the end of its deputy lists that credential's key. */
+  boolean isSpared(Credential author) {
+    return sparing.get(author.name()) instanceof Revocation end && end.spares(author);
+  }
+
+  /** Whether the latest revocation of that name only ends a deputy, and its device is kept. */
+  boolean isKept(String name) {
+    return sparing.containsKey(name)
+        || (revoked.get(name) instanceof Integer upTo && Revocation.supersedesOnly(upTo));
   }
 
   /** Or -1. */

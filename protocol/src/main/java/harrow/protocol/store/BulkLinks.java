@@ -4,6 +4,7 @@ import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.wire.MalformedException.require;
 
+import harrow.crypto.Revocation;
 import harrow.protocol.api.Belonging;
 import harrow.protocol.api.Bulk;
 import harrow.protocol.api.Neighbour;
@@ -149,6 +150,11 @@ public final class BulkLinks implements Service, Bulk {
   @Override
   public Map<String, Integer> lost() {
     return station.revocations.losses();
+  }
+
+  @Override
+  public Map<String, Revocation> sparing() {
+    return station.revocations.sparing();
   }
 
   @Override

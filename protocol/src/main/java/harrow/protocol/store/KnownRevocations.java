@@ -2,7 +2,6 @@ package harrow.protocol.store;
 
 import static harrow.protocol.station.Agenda.NEVER;
 
-import harrow.crypto.Revocation;
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
 import java.util.Map;
@@ -38,7 +37,7 @@ final class KnownRevocations {
           .authors
           .revoked()
           .forEach((device, generation) -> {
-            if (!Revocation.supersedesOnly(generation) && !known.contains(idOf(device))) {
+            if (!records.authors.isKept(device) && !known.contains(idOf(device))) {
               records.shelf.putNote(
                   NoteKinds.LOSS, idOf(device, 0), new Writer(8).number(generation).toBytes());
             }

@@ -4,6 +4,7 @@ import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.NEVER;
 
 import harrow.crypto.Identity;
+import harrow.crypto.Revocation;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -186,6 +187,11 @@ public final class Replicas {
   /** Takes the highest generation of each name that was lost, ahead of {@link #revoke}. */
   public void lose(Map<String, Integer> generations) {
     context.authors.lose(generations);
+  }
+
+  /** Takes the revocations that spare keys, ahead of {@link #revoke}. */
+  public void spare(Map<String, Revocation> byName) {
+    context.authors.spare(byName);
   }
 
   /** Takes the highest revoked generation of each name. */

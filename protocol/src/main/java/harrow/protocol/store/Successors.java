@@ -1,7 +1,6 @@
 package harrow.protocol.store;
 
 import harrow.crypto.Credential;
-import harrow.crypto.Revocation;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -14,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a credential that has merely been superseded, as at the end of its deputy, from that of a
- * lost device (X1, H2). The device is still owed what it was. What it has signed stands too, if a
- * valid credential has the same key.
+ * lost device (X1, H2). The device is still owed what it was. What it has signed stands too, if the
+ * end lists its key. An earlier version's end lists none, so a valid credential must have that key.
  */
 final class Successors {
   /** Overflow forgets them all. Those that matter are on the disk, and come with their records. */
@@ -34,12 +33,13 @@ final class Successors {
   boolean isLost(String name, int generation) {
     return records.authors.revoked().get(name) instanceof Integer upTo
         && generation <= upTo
-        && (!Revocation.supersedesOnly(upTo) || generation <= records.revocations.lastLost(name));
+        && (!records.authors.isKept(name) || generation <= records.revocations.lastLost(name));
   }
 
   /** Whether a thief may have signed under that credential. */
   boolean isVoid(Credential author) {
     return records.authors.isRevoked(author)
+        && !records.authors.isSpared(author)
         && of(author) == null
         // This node may have yet to be restarted with its next credential.
         && (!records.hasOwnKey(author) || isLost(author.name(), author.generation()));

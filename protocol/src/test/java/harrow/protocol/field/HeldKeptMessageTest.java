@@ -4,6 +4,7 @@ import static harrow.protocol.field.Field.GROUP;
 import static harrow.protocol.station.Agenda.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harrow.crypto.EarlierAuthority;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Payload;
 import harrow.protocol.api.Readers;
@@ -29,7 +30,7 @@ class HeldKeptMessageTest {
 
     Machine back = absent;
     if (replaced) {
-      author.revoke(absent);
+      author.revoke(EarlierAuthority.revoke(field.authority, absent.name).encode());
       back = field.add(absent.name, absent.site).start(author).join(GROUP);
     } else {
       absent.wake();

@@ -3,6 +3,7 @@ package harrow.protocol.field;
 import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.station.Agenda.SECOND;
 
+import harrow.crypto.EarlierAuthority;
 import harrow.crypto.Entropy;
 import harrow.crypto.Identity;
 import harrow.protocol.Engine;
@@ -65,7 +66,8 @@ final class Machine extends Node {
     this.field = field;
     this.name = name;
     identity =
-        field.authority.issue(name, grant.isEmpty() ? List.of() : List.of(grant), field.entropy);
+        EarlierAuthority.issue(
+            field.authority, name, grant.isEmpty() ? List.of() : List.of(grant), field.entropy);
   }
 
   /** Starts or restarts the node, with what is on the disk. */

@@ -1,6 +1,7 @@
 package harrow.protocol.session;
 
 import harrow.crypto.CertificateAuthority;
+import harrow.crypto.EarlierAuthority;
 import harrow.crypto.Entropy;
 import java.util.List;
 
@@ -18,7 +19,9 @@ final class Devices {
 
   Device enrol(String name, String... grants) {
     return new Device(
-        authority.issue(name, List.of(grants), entropy), ++nextIp, entropy.nextLong());
+        EarlierAuthority.issue(authority, name, List.of(grants), entropy),
+        ++nextIp,
+        entropy.nextLong());
   }
 
   Device restart(Device device) {

@@ -3,6 +3,7 @@ package harrow.protocol.station;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.crypto.CertificateAuthority;
+import harrow.crypto.EarlierAuthority;
 import harrow.crypto.Entropy;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -12,10 +13,10 @@ class EqualRevocationsTest {
   @Test
   void nodesKeepTheAuthoritysStatementWhicheverTheyHearFirst() {
     CertificateAuthority ca = CertificateAuthority.create(Entropy.system());
-    byte[] authoritys = ca.revoke("cho", 99).encode();
+    byte[] authoritys = EarlierAuthority.revoke(ca, "cho", 99).encode();
     CertificateAuthority deputy = ca.appoint(List.of("cho"), List.of("ops"), Entropy.system());
 
-    byte[] deputys = deputy.revoke("cho", 99).encode();
+    byte[] deputys = EarlierAuthority.revoke(deputy, "cho", 99).encode();
     for (var order : List.of(List.of(authoritys, deputys), List.of(deputys, authoritys))) {
       Revocations known = new Revocations(ca.authority());
       order.forEach(known::offer);
@@ -28,10 +29,10 @@ class EqualRevocationsTest {
   void aLossIsKeptBesideTheEndOfItsDeputyUntilALaterLoss() {
     CertificateAuthority ca = CertificateAuthority.create(Entropy.system());
     CertificateAuthority deputy = ca.appoint(List.of("cho"), List.of("ops"), Entropy.system());
-    byte[] early = deputy.revoke("cho", 0).encode();
-    byte[] loss = deputy.revoke("cho", 100).encode();
-    var _ = ca.issue("cho", List.of("ops"), Entropy.system());
-    byte[] end = ca.revoke(deputy.warrants().getFirst()).encode();
+    byte[] early = EarlierAuthority.revoke(deputy, "cho", 0).encode();
+    byte[] loss = EarlierAuthority.revoke(deputy, "cho", 100).encode();
+    var _ = EarlierAuthority.issue(ca, "cho", List.of("ops"), Entropy.system());
+    byte[] end = EarlierAuthority.end(ca, deputy.warrants().getFirst()).encode();
     byte[] later = ca.revoke("cho").encode();
 
     for (var order :
@@ -45,6 +46,26 @@ class EqualRevocationsTest {
       order.forEach(known::offer);
       assertThat(known.statements()).containsExactly(later);
       assertThat(known.fingerprints()).hasSize(1);
+    }
+  }
+
+  @Test
+  void anEndThatListsAKeyReplacesOneThatListsNoneUntilTheNameIsRevoked() {
+    CertificateAuthority ca = CertificateAuthority.create(Entropy.system());
+    var cho = ca.issue("cho", List.of("ops"), Entropy.system()).credential();
+    var warrant =
+        ca.appoint(List.of("cho"), List.of("ops"), Entropy.system()).warrants().getFirst();
+    byte[] bare = EarlierAuthority.end(ca, warrant).encode();
+    byte[] listing = ca.keep(warrant, List.of(cho)).end().encode();
+
+    for (var order : List.of(List.of(bare, listing), List.of(listing, bare))) {
+      Revocations known = new Revocations(ca.authority());
+      order.forEach(known::offer);
+      assertThat(known.statements()).containsExactly(listing);
+      assertThat(known.sparing()).containsOnlyKeys("cho");
+      assertThat(known.isLost("cho", 0)).isFalse();
+      known.offer(ca.revoke("cho").encode());
+      assertThat(known.sparing()).isEmpty();
     }
   }
 }

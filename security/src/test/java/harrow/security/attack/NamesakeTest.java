@@ -6,6 +6,7 @@ import static harrow.security.mesh.Mesh.GROUP;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harrow.crypto.EarlierAuthority;
 import harrow.crypto.Identity;
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Event;
@@ -34,7 +35,7 @@ class NamesakeTest {
   private final Host root = others.get(0);
   private final Host victim = others.get(1);
   private final Identity stolen = mesh.enrol("eve", GROUP);
-  private final byte[] revocation = mesh.ca.revoke("eve").encode();
+  private final byte[] revocation = EarlierAuthority.revoke(mesh.ca, "eve").encode();
   private final Host replacement = mesh.start(mesh.enrol("eve", GROUP), "", GROUP).join(GROUP);
   private final List<Frame> sentToThief = new ArrayList<>();
   private final View view;

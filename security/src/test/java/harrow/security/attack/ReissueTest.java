@@ -5,6 +5,7 @@ import static harrow.security.mesh.Mesh.GROUP;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harrow.crypto.EarlierAuthority;
 import harrow.crypto.Identity;
 import harrow.protocol.Internals;
 import harrow.protocol.frame.StreamFrame.Submit;
@@ -84,7 +85,7 @@ class ReissueTest {
 
   private Host startEve(boolean revoked) {
     if (revoked) {
-      ana.revoke(mesh.ca.revoke("eve").encode());
+      ana.revoke(EarlierAuthority.revoke(mesh.ca, "eve").encode());
     }
     return mesh.start(mesh.enrol("eve", GROUP), "").join(GROUP);
   }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import harrow.crypto.CertificateAuthority;
+import harrow.crypto.EarlierAuthority;
 import harrow.crypto.Identity;
 import harrow.crypto.RunKey;
 import harrow.protocol.api.Counter;
@@ -154,9 +155,9 @@ class RevocationTest {
   }
 
   @Test
-  void aReplacementCanTakeTheName() {
+  void aReplacementThatAnEarlierVersionIssuedHasTheName() {
     Host thief = steal(8);
-    bystander.revoke(revocationOf(thief));
+    bystander.revoke(EarlierAuthority.revoke(mesh.ca, thief.name()).encode());
     mesh.awaitView(DEADLINE_US, members);
     members.add(mesh.start(mesh.enrol(thief.name(), GROUP), thief.contact().site()).join(GROUP));
     mesh.awaitView(10 * SECOND, members);
@@ -171,7 +172,7 @@ class RevocationTest {
   void aThiefCannotShelterOnTheLinkOfItsReplacement() {
     Host thief = members.removeLast();
     Host root = members.getFirst();
-    byte[] revocation = revocationOf(thief);
+    byte[] revocation = EarlierAuthority.revoke(mesh.ca, thief.name()).encode();
     Identity replacement = mesh.enrol(thief.name(), GROUP);
     byte[] greeting = new Writer(16).text("").toBytes();
     RunKey runKey = new RunKey(replacement, mesh.entropy);

@@ -4,6 +4,7 @@ import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.crypto.CertificateAuthority;
+import harrow.crypto.EarlierAuthority;
 import harrow.crypto.Entropy;
 import harrow.crypto.Identity;
 import harrow.protocol.Engine;
@@ -72,7 +73,7 @@ public final class Mesh extends Network {
   }
 
   public Identity enrol(String name, String... grants) {
-    return ca.issue(name, List.of(grants), entropy);
+    return EarlierAuthority.issue(ca, name, List.of(grants), entropy);
   }
 
   /** Starts a node that is told of all those before it. */

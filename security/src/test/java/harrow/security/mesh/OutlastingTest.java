@@ -5,6 +5,7 @@ import static harrow.protocol.station.Agenda.SECOND;
 import static harrow.security.mesh.Mesh.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harrow.crypto.EarlierAuthority;
 import harrow.crypto.Identity;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Memory;
@@ -393,7 +394,7 @@ class OutlastingTest {
     Host earlier = arrive("ben", "far");
     hosts.remove(earlier);
     earlier.freeze(true);
-    byte[] revocation = mesh.ca.revoke("ben").encode();
+    byte[] revocation = EarlierAuthority.revoke(mesh.ca, "ben").encode();
     mesh.start(mesh.enrol("ben", GROUP), "far", List.of(first.address())).restart(earlier.disk());
     mesh.runFor(20 * SECOND);
     first.revoke(revocation);

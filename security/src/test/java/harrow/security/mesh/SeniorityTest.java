@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.crypto.CredentialFiles;
 import harrow.crypto.DeviceKey;
+import harrow.crypto.EarlierAuthority;
 import harrow.crypto.Identity;
 import harrow.protocol.api.Memory;
 import harrow.protocol.api.Seniority;
@@ -18,6 +19,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -106,19 +108,18 @@ class SeniorityTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aDeviceThatIsOffOutlastsItsDeputyOnlyIfItWasIssuedAgain(boolean again) {
-    joinAndStop(mesh.enrol("eve", GROUP));
+  void aDeviceThatIsOffOutlastsItsDeputyOnlyIfItIsKept(boolean isKept) {
+    var held = List.of(joinAndStop(mesh.enrol("eve", GROUP)).identity().credential());
     var deputy = mesh.ca.appoint(List.of("eve"), List.of(GROUP), mesh.entropy);
-    if (again) {
-      mesh.enrol("eve", GROUP);
-    }
-    witness.revoke(mesh.ca.revoke(deputy.warrants().getFirst()).encode());
+    var end =
+        isKept ? mesh.ca.keep(deputy.warrants().getFirst(), held).end() : mesh.ca.revoke("eve");
+    witness.revoke(end.encode());
     Host newcomer = mesh.start(mesh.enrol("newcomer", GROUP), "far").join(GROUP);
     mesh.runFor(20 * SECOND);
 
     for (Host host : List.of(witness, newcomer)) {
       var absence = host.status().groups().getFirst().absence();
-      assertThat(absence.missing()).isEqualTo(again ? List.of("eve") : List.of());
+      assertThat(absence.missing()).isEqualTo(isKept ? List.of("eve") : List.of());
       assertThat(absence.complete()).isTrue();
     }
   }
@@ -129,7 +130,7 @@ class SeniorityTest {
     joinAndStop(mesh.enrol("eve", GROUP));
     var deputy = mesh.ca.appoint(List.of("eve"), List.of(GROUP), mesh.entropy);
     Identity again = mesh.enrol("eve", granted);
-    witness.revoke(mesh.ca.revoke(deputy.warrants().getFirst()).encode());
+    witness.revoke(EarlierAuthority.end(mesh.ca, deputy.warrants().getFirst()).encode());
     Host inBoth = mesh.start(mesh.enrol("flo", GROUP, "maps"), "far").join(GROUP);
     Host eve = mesh.start(again, "far", List.of(inBoth.address()));
     hosts.forEach(host -> mesh.sever(host, eve));
@@ -157,8 +158,11 @@ class SeniorityTest {
   private Identity enrol(DeviceKey key, Path directory) throws IOException {
     Path home = Files.createTempDirectory(directory, "eve");
     CredentialFiles.saveDeviceKey(home, key);
-    CredentialFiles.saveCredential(
-        home, mesh.ca.sign(key.request("eve"), List.of(GROUP)), mesh.ca.authority());
+    CredentialFiles.savePublicFiles(
+        home,
+        EarlierAuthority.issue(mesh.ca, "eve", List.of(GROUP), key).credential(),
+        mesh.ca.authority(),
+        Optional.empty());
     return CredentialFiles.loadIdentity(home);
   }
 

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import harrow.crypto.Credential;
 import harrow.crypto.CredentialFiles;
 import harrow.crypto.DeviceKey;
+import harrow.crypto.EarlierAuthority;
 import harrow.crypto.Identity;
 import harrow.protocol.api.Belonging;
 import harrow.protocol.api.Counter;
@@ -20,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -190,8 +192,11 @@ class WideningTest {
   private Identity enrol(DeviceKey key, String folder, String... grants) throws IOException {
     Path home = Files.createTempDirectory(directory, folder);
     CredentialFiles.saveDeviceKey(home, key);
-    CredentialFiles.saveCredential(
-        home, mesh.ca.sign(key.request("dee"), List.of(grants)), mesh.ca.authority());
+    CredentialFiles.savePublicFiles(
+        home,
+        EarlierAuthority.issue(mesh.ca, "dee", List.of(grants), key).credential(),
+        mesh.ca.authority(),
+        Optional.empty());
     return CredentialFiles.loadIdentity(home);
   }
 

@@ -1,0 +1,179 @@
+package harrow.cli.ca;
+
+import harrow.crypto.CertificateAuthority;
+import harrow.crypto.CertificateAuthority.Kept;
+import harrow.crypto.Credential;
+import harrow.crypto.CredentialFiles;
+import harrow.crypto.LedgerEntry;
+import harrow.crypto.Revocation;
+import harrow.crypto.Warrant;
+import harrow.crypto.WarrantFiles;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import picocli.CommandLine;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+
+/**
+ * The part of {@code revoke} that ends deputies. The authority cannot know what a deputy has issued
+ * or revoked, so its operator must say of each name whether the device is kept or lost.
+ */
+final class DeputyEnd {
+  @Option(
+      names = "--deputy",
+      paramLabel = "DEPUTY",
+      description = "End this deputy. Each of its names must be kept, or revoked as lost.")
+  private List<String> deputies = new ArrayList<>();
+
+  @Option(
+      names = "--keep",
+      arity = "1..*",
+      paramLabel = "DEVICE",
+      description = "Keep this device, and what it has saved: its name, or its credential's path.")
+  private List<String> devices = new ArrayList<>();
+
+  @Option(
+      names = "--lost",
+      arity = "1..*",
+      paramLabel = "NAME",
+      description = "Revoke this name of the deputy's, whose device is lost or was never issued.")
+  private List<String> lost = new ArrayList<>();
+
+  @Option(names = "--rest-lost", description = "Revoke all the deputy's names that are not kept.")
+  private boolean restLost;
+
+  /** What the kept devices are to run with. */
+  private final List<Credential> successors = new ArrayList<>();
+
+  void check(CommandLine command) {
+    if (!isWanted() && (restLost || !lost.isEmpty() || !devices.isEmpty())) {
+      throw new ParameterException(command, "--keep, --lost and --rest-lost go with --deputy");
+    }
+  }
+
+  boolean isWanted() {
+    return !deputies.isEmpty();
+  }
+
+  /** Returns a statement for each name of the deputies, and writes nothing. */
+  List<Revocation> sign(OpenAuthority open, Path directory, Path out, PrintWriter err)
+      throws IOException {
+    if (!isWanted()) {
+      return List.of();
+    }
+    open.recallIssued(err);
+    CertificateAuthority ca = open.ca();
+    Map<String, Warrant> warrants = warrantsOf(ca, directory);
+    for (String name : lost) {
+      requireAmong(warrants.keySet(), name);
+      var _ = ca.revokeUnchecked(name);
+    }
+    Map<String, List<Credential>> held = credentialsOfKept(ca, warrants.keySet());
+    List<String> undecided =
+        warrants.keySet().stream()
+            .filter(name -> !restLost && !held.containsKey(name) && !isRevoked(ca, name))
+            .toList();
+    if (!undecided.isEmpty()) {
+      throw new IOException(
+          "say what becomes of %s: give --keep for each device that goes on, and --lost or --rest-lost for the others. Those are revoked for ever, and what they have saved is void"
+              .formatted(String.join(", ", undecided)));
+    }
+    List<Revocation> ends = new ArrayList<>();
+    for (Warrant warrant : warrants.values()) {
+      if (held.get(warrant.name()) instanceof List<Credential> credentials) {
+        Kept kept = ca.keep(warrant, credentials);
+        Enrolment.requireOwn(out.resolve(warrant.name()), kept.credential());
+        successors.add(kept.credential());
+        ends.add(kept.end());
+      } else {
+        ends.add(ca.revokeUnchecked(warrant.name()));
+      }
+    }
+    return ends;
+  }
+
+  private static boolean isRevoked(CertificateAuthority ca, String name) {
+    return ca.ledger().get(name) instanceof LedgerEntry entry && entry.revoked();
+  }
+
+  private Map<String, Warrant> warrantsOf(CertificateAuthority ca, Path directory)
+      throws IOException {
+    BinaryOperator<Warrant> wider =
+        BinaryOperator.maxBy(Comparator.comparingInt(Warrant::lastGeneration));
+    Map<String, Warrant> byName = new TreeMap<>();
+    for (String deputy : deputies) {
+      Path record = WarrantFiles.ofDeputy(directory, deputy);
+      if (Files.notExists(record)) {
+        throw new IOException(directory + " has appointed no deputy called " + deputy);
+      }
+      WarrantFiles.load(record, ca.authority()).forEach(it -> byName.merge(it.name(), it, wider));
+    }
+    return byName;
+  }
+
+  private Map<String, List<Credential>> credentialsOfKept(
+      CertificateAuthority ca, Set<String> names) throws IOException {
+    Map<String, List<Credential>> held = new TreeMap<>();
+    for (String device : devices) {
+      Credential credential = names.contains(device) ? remembered(ca, device) : read(ca, device);
+      requireAmong(names, credential.name());
+      held.computeIfAbsent(credential.name(), _ -> new ArrayList<>()).add(credential);
+    }
+    return held;
+  }
+
+  private static void requireAmong(Set<String> names, String name) throws IOException {
+    if (!names.contains(name)) {
+      throw new IOException("'" + name + "' is not one of the deputy's names");
+    }
+  }
+
+  private static Credential remembered(CertificateAuthority ca, String name) throws IOException {
+    if (isRevoked(ca, name)) {
+      throw new IOException("'" + name + "' has been revoked, and cannot be kept");
+    }
+    return ca.latestOf(name)
+        .orElseThrow(() ->
+            new IOException(
+                "this authority has no credential of '%s': give --keep a copy of the device's file `credential`, by a path such as ./%1$s"
+                    .formatted(name)));
+  }
+
+  private static Credential read(CertificateAuthority ca, String device) throws IOException {
+    Path path = Path.of(device);
+    if (Files.notExists(path)) {
+      throw new IOException("'" + device + "' is neither one of the deputy's names nor a file");
+    }
+    return CredentialFiles.loadCredential(
+        Files.isDirectory(path) ? path.resolve(CredentialFiles.CREDENTIAL) : path, ca.authority());
+  }
+
+  /** Writes the credentials of the kept devices, once the ledger has them. */
+  void handOut(OpenAuthority open, Path out, PrintWriter say) throws IOException {
+    if (!successors.isEmpty()) {
+      open.saveIssued();
+    }
+    for (Credential each : successors) {
+      Path home = out.resolve(each.name());
+      Enrolment.savePublicFiles(open.ca(), home, each);
+      say.println(
+          "kept %s, with groups %s: once the end is announced, it needs the files in %s"
+              .formatted(each.name(), String.join(" ", each.grants()), home));
+    }
+  }
+
+  void markEnded(Path directory) throws IOException {
+    for (String deputy : deputies) {
+      WarrantFiles.markEnded(directory, deputy);
+    }
+  }
+}
