@@ -48,6 +48,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [Streams begin with a digest of the revocations](revocation-digests.md)
 - [Naming the devices that trouble a group without being listed](unlisted-devices.md)
 - [Asking before trusting](asking-before-trusting.md)
+- [One attempt, or one node's word, is no proof](silence-and-one-word.md)
 - [Restored authorities](restored-authorities.md)
 
 ### The tree and the change of view

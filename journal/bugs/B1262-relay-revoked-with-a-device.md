@@ -4,6 +4,8 @@
 
 **How it showed.** One `ca announce` of a stolen device and the relay exited with 0. A site behind another NAT knew of neither, and the stolen device read its next message.
 
-**Cause.** The node hung up on the relay before the other revocation had crossed it.
+**Cause.** The node hung up on the relay before the other revocation had crossed it, and the command's exit status ignored the receipts.
 
-**Open.** A trial in which the command announced the relays' revocations last passed the first case. It came too late for the whole suite, and is not in the code. There is no test.
+**Fix.** A revoked relay is given the news, and carries datagrams for 5 s more. The command fails without receipts. [The design](../silence-and-one-word.md#a-revoked-relay).
+
+**Test.** `RevokedRelayTest`, and `RevocationIT.theCommandFailsWithoutItsPeersReceipts`.

@@ -126,7 +126,9 @@ final class Dispatcher implements Links.Listener {
   }
 
   private void onNodeFrame(Link link, Frame frame) {
-    services.forEach(service -> service.onFrame(link, frame));
+    if (!link.isDismissed()) {
+      services.forEach(service -> service.onFrame(link, frame));
+    }
     switch (frame) {
       case NodeFrame.Preamble preamble -> revocations.onPreamble(link, preamble);
       case NodeFrame.Compare compare -> revocations.onCompare(link, compare);

@@ -33,17 +33,13 @@ import picocli.CommandLine.Spec;
     header = "Hand a revocation to a node, from which it spreads.",
     description = {
       "Needs no authority: the file is signed, and is no secret.",
-      "Says how many of the node's peers have taken it within three seconds."
+      "Says how many of the node's peers have taken it. Fails if one that was in touch has not,",
+      "or if the node has peers and none has."
     },
     footerHeading = "%nExample:%n",
     footer = "  harrow ca announce ben.revocation")
 @SuppressWarnings("NullAway.Init") // Picocli fills the fields.
 final class AnnounceCommand implements Callable<Integer> {
-  /** Three seconds in all: a handshake and an exchange of revocations on the longest path. */
-  private static final int LOOKS = 30;
-
-  private static final int LOOK_GAP_MS = 100;
-
   /** Little of the 5 s in which a revocation must take hold. */
   private static final int DISK_PATIENCE_MS = 1000;
 
@@ -59,7 +55,8 @@ final class AnnounceCommand implements Callable<Integer> {
    *
    * @param voidBefore for each name, the last generation that it had as revoked already
    * @param uncovered the generation of each name that it still sees with a valid credential
-   * @param failures a sentence for each file that could not be read, or that the node objected to
+   * @param failures a sentence for each file that could not be read, or that the node objected to,
+   *     and for peers that did not confirm
    */
   record Answer(
       Map<String, Integer> voidBefore, Map<String, Integer> uncovered, List<String> failures) {}
@@ -137,16 +134,18 @@ final class AnnounceCommand implements Callable<Integer> {
       // What the disk refused is in force all the same.
       if (taken > 0
           || !NodeOption.await(client.status()).revokedUpTo().equals(before.revokedUpTo())) {
-        say.println(spread(client));
+        report(Spread.await(client, before), say, failures);
       }
       for (Statement statement : own) {
         if (!handOver(client, statement, () -> {}, objection, say, failures)) {
           continue;
         }
-        say.println(
-            NodeOption.await(client.status()).selfRevoked()
-                ? "no peer will confirm that to a revoked node: announce it at another node too"
-                : spread(client));
+        if (NodeOption.await(client.status()).selfRevoked()) {
+          failures.add(
+              "no peer will confirm that to a revoked node: announce it at another node too");
+        } else {
+          report(Spread.await(client, before), say, failures);
+        }
       }
       Map<String, Integer> uncovered = new LinkedHashMap<>();
       Status after = NodeOption.await(client.status());
@@ -196,23 +195,8 @@ final class AnnounceCommand implements Callable<Integer> {
     return reason == null;
   }
 
-  /** Waits until every peer has confirmed, or until those that can have had the time. */
-  private static String spread(Client client) throws IOException, InterruptedException {
-    Status status = NodeOption.await(client.status());
-    for (int look = 0; look < LOOKS && awaitsPeers(status); look++) {
-      Thread.sleep(LOOK_GAP_MS);
-      status = NodeOption.await(client.status());
-    }
-    int count = status.informed().size();
-    return count == 0
-        ? "no peer has taken it. %s will hand it to those it meets; announce it at another node too"
-            .formatted(status.node())
-        : count + (count == 1 ? " peer has" : " peers have") + " taken it from " + status.node();
-  }
-
-  private static boolean awaitsPeers(Status status) {
-    return status.peers().stream()
-        .anyMatch(
-            peer -> !peer.reach().equals("revoked") && !status.informed().contains(peer.name()));
+  private static void report(Spread spread, PrintWriter say, List<String> failures) {
+    say.println(spread.summary());
+    spread.failure().ifPresent(failures::add);
   }
 }

@@ -87,7 +87,7 @@ class RevocationIT {
           Thread.sleep(100);
         }
         old = Files.readAllBytes(memory);
-        revoke("thief", ana);
+        assertThat(revoke("thief", ana, 1)).contains("only ana is known to have it");
         assertThat(atBo.status().path("revoked")).isEmpty();
 
         relay.start();
@@ -149,8 +149,35 @@ class RevocationIT {
     }
   }
 
+  @Test
+  void theCommandFailsWithoutItsPeersReceipts() throws Exception {
+    machine = new Machine(directory);
+    Device ana = machine.device("ana").start();
+    Device bo = machine.device("bo").with("peer", ana.listen).start();
+    Path file = directory.resolve("thief.revocation");
+    CredentialFiles.saveRevocation(file, machine.ca().revoke("thief", 0));
+    String[] announce = {
+      machine.launcher, "ca", "announce", file.toString(), "--socket=" + ana.socket
+    };
+    try (Line atAna = ana.connect().join();
+        Line _ = bo.connect().join()) {
+      atAna.awaitMembers(2);
+      bo.kill();
+      atAna.awaitMembers(1);
+
+      Ended ended = machine.run("", announce);
+
+      assertThat(ended.output()).contains("no peer has taken it", "announce it");
+      assertThat(ended.status()).isOne();
+    }
+  }
+
   /** Returns what the command printed. */
   private String revoke(String name, Device messenger) throws Exception {
+    return revoke(name, messenger, 0);
+  }
+
+  private String revoke(String name, Device messenger, int exitStatus) throws Exception {
     Path ca = directory.resolve("ca");
     CredentialFiles.saveCa(ca, machine.ca());
     Ended ended =
@@ -163,7 +190,7 @@ class RevocationIT {
             name,
             "--out=" + directory,
             "--socket=" + messenger.socket);
-    assertThat(ended.status()).as(ended.output()).isZero();
+    assertThat(ended.status()).as(ended.output()).isEqualTo(exitStatus);
     return ended.output();
   }
 

@@ -9,7 +9,6 @@ import harrow.protocol.api.LocalNetwork;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
 import harrow.protocol.session.TokenBucket;
-import harrow.protocol.station.Promised;
 import harrow.protocol.station.Station;
 import harrow.protocol.wire.Writer;
 import java.nio.ByteBuffer;
@@ -37,8 +36,6 @@ public final class Knocker {
 
   /** Every node knocks this often, which on the largest network is a dozen knocks a second. */
   private static final long LONGEST_GAP_US = 300 * SECOND;
-
-  private static final long REDIAL_US = Promised.FADE_US / 2;
 
   private final Station station;
   private final Links links;
@@ -122,30 +119,29 @@ public final class Knocker {
     long root = knock.getLong();
     if (station.isOnLocalNetwork(from)
         && root != backbone.root()
-        && knock.getLong() == tag(root, from)
-        && mayDial(from)) {
-      links.probe(from);
+        && knock.getLong() == tag(root, from)) {
+      answer(from);
     }
   }
 
-  /** One that has missed our dial waits only a second for the next (R7), whoever else knocks. */
-  private boolean mayDial(Address from) {
-    Neighbours.Entry earlier =
+  /**
+   * One that has missed our dial does not wait long for another (R7), whoever else knocks. So each
+   * further knock of its draws a question, which is hardly longer than the knock.
+   */
+  private void answer(Address from) {
+    boolean hasKnocked =
         neighbours
             .where(each -> each.source == Neighbours.Source.KNOCKED && each.address.equals(from))
             .findAny()
-            .orElse(null);
-    if (earlier != null
-        && !neighbours.answers(from)
-        && station.nowUs() - earlier.addedUs >= REDIAL_US) {
-      earlier.addedUs = station.nowUs();
-      return true;
-    }
-    boolean allowed = dials.take(station.nowUs());
-    if (allowed && earlier == null) {
+            .isPresent();
+    if (hasKnocked && !neighbours.answers(from)) {
+      links.hail(from);
+    } else if (hasKnocked) {
+      links.probe(from);
+    } else if (dials.take(station.nowUs())) {
       neighbours.add(Neighbours.Source.KNOCKED, from);
+      links.probe(from);
     }
-    return allowed;
   }
 
   /** It covers the sender's address, so a stranger cannot be dialled by repeating a knock. */

@@ -67,6 +67,9 @@ public final class Link implements Channel {
   /** At a relay, up to when the peer has used its share (W6). */
   long forwardedUntilUs = LONG_AGO;
 
+  /** Whether the peer is a revoked relay that has yet to be hung up on (R2). */
+  boolean isDismissed;
+
   Link(Links links, Contact contact) {
     this.links = links;
     agenda = links.station.agenda;
@@ -85,7 +88,9 @@ public final class Link implements Channel {
 
   @Override
   public void send(byte[] bytes, Urgency urgency) {
-    queue.send(links.actingFor, bytes, urgency);
+    if (!isDismissed || urgency == Urgency.EXPRESS) {
+      queue.send(links.actingFor, bytes, urgency);
+    }
   }
 
   /** Sends the preamble, unless a frame has already taken it along. */
@@ -109,17 +114,23 @@ public final class Link implements Channel {
 
   @Override
   public void post(long key, byte[] bytes) {
-    queue.post(links.actingFor, key, bytes);
+    if (!isDismissed) {
+      queue.post(links.actingFor, key, bytes);
+    }
   }
 
   @Override
   public void post(long key, Supplier<byte[]> frame) {
-    queue.post(links.actingFor, key, frame);
+    if (!isDismissed) {
+      queue.post(links.actingFor, key, frame);
+    }
   }
 
   @Override
   public void sendUnreliably(byte[] frame) {
-    queue.sendUnreliably(frame);
+    if (!isDismissed) {
+      queue.sendUnreliably(frame);
+    }
   }
 
   @Override
@@ -339,6 +350,11 @@ public final class Link implements Channel {
     return links.isRevoked(credential());
   }
 
+  /** R2: whether it is revoked, and is still told of revocations. It is told nothing else. */
+  public boolean isDismissed() {
+    return isDismissed;
+  }
+
   /** Whether it has answered lately, and nothing is known against it. */
   public boolean isLively() {
     return (reachability.hasAnsweredLately(agenda.nowUs()) || watch.isDormant()) && !isSuspect();
@@ -489,7 +505,7 @@ public final class Link implements Channel {
 
   /** Whether the peer has proved a credential that grants the group. */
   public boolean mayJoin(String group) {
-    return peer.mayJoin(group);
+    return !isDismissed && peer.mayJoin(group);
   }
 
   /** Whether the peer has proved a credential that grants nothing, as a relay's does. */

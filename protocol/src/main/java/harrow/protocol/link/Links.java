@@ -194,6 +194,23 @@ public final class Links {
     }
   }
 
+  /**
+   * R7: asks whether a node is at that address, at once and however often it has been asked. The
+   * question is a dial's bare header, which needs no session and is too small to wait for the
+   * budget. The listener hears of the answer as a delay, and a handshake follows.
+   */
+  public void hail(Address address) {
+    sessions.dialBriefly(station.nowUs(), address);
+    if (at(address) instanceof Link link && relays().shouldDial(link.peer, false)) {
+      relays().forEachWayTo(link.peer, way -> sessions.dialBriefly(station.nowUs(), way));
+    }
+  }
+
+  /** Whether the dial of that address has been answered in a way that leads to no session. */
+  public boolean isInVain(Address address) {
+    return sessions.isInVain(address);
+  }
+
   /** Whether the uplink can afford one more dial in turn, if all of this site make as many. */
   public boolean mayCanvass() {
     return uplink.mayCanvass(station.nowUs(), nearbyBut(null).size() + 1);
@@ -284,10 +301,10 @@ public final class Links {
     station.agenda.endPoll(uplink.budget.controller.isLimited());
   }
 
-  /** Gives up, and hangs up on, every peer whose credential has been revoked. */
+  /** R2: gives up every peer whose credential has been revoked, a relay after a last errand. */
   public void expelRevoked() {
     for (Link link : List.copyOf(all())) {
-      if (isRevoked(link.credential())) {
+      if (link.isRevoked() && !relays().dismiss(link)) {
         link.poller.expel();
       }
     }

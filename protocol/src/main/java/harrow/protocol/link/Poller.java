@@ -78,6 +78,7 @@ final class Poller {
 
   /** R2: the verdict comes at once. With no session left, the detector would need many dials. */
   void expel() {
+    link.isDismissed = false;
     link.hangUp();
     reachability.giveUp(LONG_AGO);
     reachability.forgetOutage();

@@ -73,6 +73,7 @@ final class Receiver {
       // A dead process's handshake can finish late. The live one, returning, must see a new epoch.
       boolean returns = sessions.isRetired(session.run());
       sessions.retire(peer.boot());
+      link.isDismissed = false;
       path.startOver();
       wasFar = wasFar || !leavesNetwork(link.route.address(), session.address());
       reachability.forgetOutage();

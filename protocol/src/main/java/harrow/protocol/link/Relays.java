@@ -39,6 +39,9 @@ public final class Relays {
     /** When the oldest question was asked that the relay has not answered. */
     long waitingSinceUs = NEVER;
 
+    /** When a revoked relay has had its time to pass on the news. */
+    long expelUs = NEVER;
+
     Relay(Link link) {
       this.link = link;
     }
@@ -86,10 +89,26 @@ public final class Relays {
       relays.add(new Relay(link));
     } else {
       relays.stream()
-          .filter(relay -> !relay.isUp())
+          .filter(relay -> !relay.isUp() && !relay.link.isDismissed)
           .findFirst()
           .ifPresent(lost -> relays.set(relays.indexOf(lost), new Relay(link)));
     }
+  }
+
+  /**
+   * R2: a revoked relay may be the only way by which the news can reach other sites. For as long as
+   * a revocation may take, it still passes on datagrams, and its link carries revocations and
+   * nothing else. Returns whether that peer is such a relay.
+   */
+  boolean dismiss(Link link) {
+    int number = numberOf(link);
+    if (number >= 0 && link.hasSession() && !link.isDismissed) {
+      link.isDismissed = true;
+      relays.get(number).expelUs = station.nowUs() + Promised.SPLIT_US;
+      link.abandon();
+      link.beginStream();
+    }
+    return link.isDismissed;
   }
 
   public void onSeenAt(Link link, Address address) {
@@ -117,7 +136,9 @@ public final class Relays {
   public void poll() {
     for (int i = 0; i < relays.size(); i++) {
       Relay relay = relays.get(i);
-      if (!relay.link.isRevoked() && station.agenda.due(askAtUs(relay))) {
+      if (relay.link.isDismissed && station.agenda.due(relay.expelUs)) {
+        relay.link.poller.expel();
+      } else if (!relay.link.isRevoked() && station.agenda.due(askAtUs(relay))) {
         relay.ask();
         station.agenda.wakeAt(askAtUs(relay));
       }

@@ -109,7 +109,7 @@ public final class RevocationExchange {
   public void askForReceipts() {
     asked.clear();
     for (Link link : links.all()) {
-      if (link.isInUse()) {
+      if (link.isInUse() || link.isLively()) {
         link.send(Codec.encode(preambleFor(link)), Urgency.EXPRESS);
       }
     }
@@ -117,7 +117,10 @@ public final class RevocationExchange {
 
   /** The peers that have shown that they hold every revocation that was handed in here. */
   public List<String> informed() {
-    return asked.stream().filter(Link::hasSettledDigests).map(Link::name).toList();
+    return asked.stream()
+        .filter(link -> link.hasSettledDigests() && !link.isRevoked())
+        .map(Link::name)
+        .toList();
   }
 
   /** Whether that peer may know of revocations that this node does not. */
@@ -125,16 +128,22 @@ public final class RevocationExchange {
     return waits.containsKey(link);
   }
 
-  /** Keeps a frame for later if the peer's revocations are still awaited, and says if it did. */
+  /**
+   * Keeps a frame for later if the peer's revocations are still awaited, or drops it if the peer is
+   * revoked (R2), and says if it did either.
+   */
   public boolean holdsBack(Link link, Reader frame) {
     Wait wait = waits.get(link);
-    if (wait == null) {
+    if (wait == null && !link.isDismissed()) {
       return false;
     }
     byte[] bytes = frame.peekRest();
     Class<?> kind = Codec.kindOf(bytes);
     if (kind == Preamble.class || kind == Compare.class || kind == Revoked.class) {
       return false;
+    }
+    if (wait == null || link.isDismissed()) {
+      return true;
     }
     wait.held.add(bytes);
     wait.heldBytes += bytes.length + HELD_FRAME_OVERHEAD_BYTES;
@@ -166,7 +175,9 @@ public final class RevocationExchange {
   }
 
   private static void settle(Link link) {
-    link.send(Codec.encode(new Revoked(Revoked.Why.DIGEST_SETTLED, List.of())), Urgency.ROUTINE);
+    link.send(
+        Codec.encode(new Revoked(Revoked.Why.DIGEST_SETTLED, List.of())),
+        link.isDismissed() ? Urgency.EXPRESS : Urgency.ROUTINE);
   }
 
   /** Does what has been put off (R5). */

@@ -1,7 +1,6 @@
 package harrow.protocol.revocation;
 
 import static harrow.protocol.station.Agenda.LONG_AGO;
-import static harrow.protocol.station.Agenda.NEVER;
 
 import harrow.protocol.api.Address;
 import harrow.protocol.frame.Frame;
@@ -43,9 +42,6 @@ public final class Vetter implements Service, Vetting {
   /** All of a site's nodes may be asking at once, and these dials share its uplink. */
   private static final int MOST_FAR_REMEMBERED = 3;
 
-  /** One question to all who must be asked, and when their first answers are overdue. */
-  private record Round(long askedUs, long dueUs) {}
-
   private final Station station;
   private final Links links;
   private final RevocationExchange exchange;
@@ -70,8 +66,6 @@ public final class Vetter implements Service, Vetting {
 
   /** Those that have yet to be counted, oldest first, and when the latest left. */
   private final ArrayDeque<Round> rounds = new ArrayDeque<>();
-
-  private long repeatUs = NEVER;
 
   private long roundUs = LONG_AGO;
 
@@ -144,7 +138,13 @@ public final class Vetter implements Service, Vetting {
 
   @Override
   public void onDelay(Address dialled) {
-    delayedUs.putIfAbsent(dialled, station.nowUs());
+    Link relayed = dialled.isRelayed() ? links.at(dialled) : null;
+    delayedUs.putIfAbsent(relayed != null ? relayed.contact().address() : dialled, station.nowUs());
+  }
+
+  @Override
+  public void onAnswer(Link link) {
+    delayedUs.keySet().removeIf(peer -> links.at(peer) == link);
   }
 
   @Override
@@ -211,9 +211,10 @@ public final class Vetter implements Service, Vetting {
     long countsFromUs =
         Math.min(Math.max(arrivalOf(device, wasLost), awakeUs), sinceUs + FRESH_US) + LAG_US;
     if (!isAnswerComing(device, sinceUs)) {
-      while (!rounds.isEmpty() && station.agenda.due(rounds.element().dueUs)) {
-        informedUs = rounds.remove().askedUs;
+      for (Round round : rounds) {
+        informedUs = round.isOverdue(station.agenda) ? round.askedUs : informedUs;
       }
+      rounds.removeIf(round -> round.askedUs <= informedUs);
       if (informedUs >= countsFromUs && !isStale(informedUs)) {
         clearedUs.put(device, station.nowUs());
         return true;
@@ -224,18 +225,21 @@ public final class Vetter implements Service, Vetting {
         roundUs < countsFromUs ? Math.clamp(countsFromUs, roundUs + SHARED_US, nextUs) : nextUs)) {
       ask(unheard);
     }
-    if (roundUs >= countsFromUs && station.agenda.due(repeatUs)) {
-      repeat(unheard);
+    for (Round round : rounds) {
+      // A round that counts for no device costs no repeats.
+      if (round.askedUs >= countsFromUs && round.takeRepeat(station.agenda)) {
+        repeat(unheard);
+      }
     }
     return false;
   }
 
-  /** One lost packet must not let the device in. A probe is cheap where there is a session. */
+  /** Any answer to these makes the device wait for the rest of the exchange. */
   private void repeat(List<Address> unheard) {
-    repeatUs = NEVER;
+    knock.run();
     for (Address peer : unheard) {
-      if (links.at(peer) instanceof Link link && link.hasSession() && !link.isLively()) {
-        link.probeAtLeisure();
+      if (!(links.at(peer) instanceof Link link && link.isLively() && !link.isSilent())) {
+        links.hail(peer);
       }
     }
   }
@@ -315,10 +319,10 @@ public final class Vetter implements Service, Vetting {
 
   /** Whether it has just come into touch, and its revocations have yet to follow. */
   private boolean isAnswering(Link link) {
-    boolean isLong = exchange.awaits(link) && !link.isBystander();
+    boolean isTrusted = !link.isBystander() || links.relays().contains(link);
     return link.isLively()
         && (exchange.awaits(link) || !subscribedUs.containsKey(link))
-        && station.nowUs() - link.inTouchSinceUs() < (isLong ? FRESH_US : Briefing.DIGEST_US);
+        && station.nowUs() - link.inTouchSinceUs() < (isTrusted ? FRESH_US : Briefing.DIGEST_US);
   }
 
   /** However peers take turns, they keep the device waiting for half of a heal at most. */
@@ -332,6 +336,7 @@ public final class Vetter implements Service, Vetting {
 
   private boolean isStillDialled(Address peer) {
     return (given.get().contains(peer) || remembered.get().contains(peer))
+        && !links.isInVain(peer)
         && !(links.at(peer) instanceof Link link && (link.isLively() || link.isRevoked()));
   }
 
@@ -343,8 +348,8 @@ public final class Vetter implements Service, Vetting {
     rounds.add(
         new Round(
             nowUs,
-            nowUs + unheard.stream().mapToLong(this::patienceUs).reduce(knockUs, Math::max)));
-    repeatUs = (nowUs + rounds.getLast().dueUs) / 2;
+            unheard.stream().mapToLong(this::patienceUs).reduce(knockUs, Math::max),
+            unheard.stream().mapToLong(this::roundTripUs).reduce(knockUs / 2, Math::max)));
     if (station.isBriefed()) {
       // A joiner cannot look for its group meanwhile, so it must not give up on that.
       station.briefedUs = nowUs;
@@ -384,6 +389,13 @@ public final class Vetter implements Service, Vetting {
       return Math.min(2 * link.longRttUs(), Promised.LONGEST_RTT_US);
     }
     return station.isOnLocalNetwork(peer) ? LOCAL_US : Promised.LONGEST_RTT_US;
+  }
+
+  private long roundTripUs(Address peer) {
+    if (links.at(peer) instanceof Link link && link.isMeasured()) {
+      return Math.min(link.longRttUs(), Promised.LONGEST_RTT_US);
+    }
+    return station.isOnLocalNetwork(peer) ? LOCAL_US / 2 : Promised.LONGEST_RTT_US;
   }
 
   private void askForDigest(Link link) {

@@ -55,6 +55,7 @@ final class Dialer {
     boolean cookieSent;
     boolean followed;
     boolean hinted;
+    boolean inVain;
 
     /** The address that the host asked for, which is another if this dial follows an answer. */
     Address asked;
@@ -224,6 +225,24 @@ final class Dialer {
     }
   }
 
+  boolean isInVain(Address to) {
+    return dials.get(to) instanceof Dial dial && dial.inVain;
+  }
+
+  /** Returns whether that initiation, or piece of one, is this node's own. */
+  boolean takesBack(byte[] packet) {
+    if (byEcho.get(ByteBuffer.wrap(packet).getLong(INITIATION_NOISE)) instanceof Dial dial) {
+      dial.inVain = true;
+      return true;
+    }
+    return false;
+  }
+
+  /** The dial that was asked for is another if this one follows its answer (S16). */
+  private void onFailure(Dial dial) {
+    dials.getOrDefault(dial.asked, dial).inVain = dial.inVain = true;
+  }
+
   void expire(long nowUs) {
     while (!dials.isEmpty() && nowUs - dials.firstEntry().getValue().repeatedUs > PATIENCE_US) {
       forget(dials.firstEntry().getValue());
@@ -242,6 +261,7 @@ final class Dialer {
   /** Anyone on the path can forge a refusal, so the dial goes on (S3). */
   private void onRefusal(long nowUs, Dial dial, byte[] refusal) {
     if (refusal[ANSWER_BODY] != Packets.REASON_SHOW_PASS) {
+      onFailure(dial);
       endpoint.refuse(dial.to, reasonIn(refusal));
     } else if (!dial.showsPass
         && endpoint.hasPass()
@@ -315,6 +335,7 @@ final class Dialer {
           roundTripUs > 0 && roundTripUs <= Math.min(PATIENCE_US, nowUs - dial.startedUs);
       endpoint.host.established(nowUs, session, possible ? roundTripUs : 0);
     } else {
+      onFailure(dial);
       keys.erase();
     }
   }

@@ -172,6 +172,9 @@ final class Responder {
       }
       return;
     }
+    if (bare && dialer.takesBack(piece)) {
+      return;
+    }
     // The pieces of one repeat share a tag, which is counted when they have been put together.
     if ((bare || !gate.proves(nowUs, from, cookieIn(piece))) && !tags.mayAnswer(nowUs, piece)) {
       endpoint.counters.count(Counter.PACKETS_REPLAYED);

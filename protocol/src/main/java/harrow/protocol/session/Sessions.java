@@ -184,6 +184,14 @@ public final class Sessions {
     dialer.dial(nowUs, address, null, true);
   }
 
+  /**
+   * Whether the dial of that address was refused by either end, or has reached this node itself.
+   * Only whoever saw the dial can forge that.
+   */
+  public boolean isInVain(Address address) {
+    return dialer.isInVain(address);
+  }
+
   /** Null if this device has no pass, and no peer has given it the key (S18). */
   public @Nullable FleetKey fleetKey() {
     return endpoint.fleetKey;
