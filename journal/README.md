@@ -14,6 +14,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [Telling a receiver of gaps, and what `pub`'s status means](gaps.md)
 - [One store for values and wills](store.md)
 - [Every start may be a restore](every-start-a-restore.md)
+- [A value for each writer](a-value-for-each-writer.md)
 - [Kept messages](kept-messages.md)
 - [Six wrong answers, and the bars of kept messages](kept-truths.md)
 - [The four bars of kept messages and relays](kept-bars.md)

@@ -94,6 +94,8 @@ final class Deliveries {
           mirror(group).onDropped(key, stamp);
       case StoreEvent.CaughtUp(String group) -> catchUp(group);
       case StoreEvent.Failed failed -> catchUp(failed.group());
+      // MQTT has one retained message for a topic, and no way to tell of another.
+      case StoreEvent.Conflict _ -> {}
       case StoreEvent.SnapshotBegin _, StoreEvent.SnapshotEnd _ -> {}
     }
   }

@@ -14,6 +14,7 @@ import harrow.cli.talk.MqttCommand;
 import harrow.cli.talk.PubCommand;
 import harrow.cli.talk.ReceiptsCommand;
 import harrow.cli.talk.SubCommand;
+import harrow.cli.talk.ValuesCommand;
 import harrow.cli.training.NodeClasses;
 import harrow.cli.web.WebCommand;
 import harrow.protocol.api.Protocol;
@@ -48,6 +49,7 @@ public final class Main {
           PubCommand.class,
           SubCommand.class,
           LogCommand.class,
+          ValuesCommand.class,
           ReceiptsCommand.class,
           GetCommand.class,
           LeaveCommand.class,

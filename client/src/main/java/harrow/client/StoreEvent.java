@@ -8,6 +8,12 @@ public sealed interface StoreEvent {
   /** The node's disk holds this value. */
   record Changed(Value value) implements StoreEvent {}
 
+  /**
+   * The key's value, whose stamp is {@code winner}, is not known to have seen this one, so its
+   * author never chose to replace it. Each {@link Changed} is followed by all that its key has.
+   */
+  record Conflict(Value loser, Stamp winner) implements StoreEvent {}
+
   /** A value was delivered in the group's order. Its key may already have a higher stamp. */
   record Live(Event.Message message, Value value) implements StoreEvent {}
 
@@ -17,7 +23,7 @@ public sealed interface StoreEvent {
   /** All that the node's neighbours in its view held has been told too. */
   record CaughtUp(String group) implements StoreEvent {}
 
-  /** The value with this stamp is void, because its author is revoked. A lower one may follow. */
+  /** The value with this stamp is void, because of a revocation. A lower one may follow. */
   record Dropped(String group, String key, Stamp stamp) implements StoreEvent {}
 
   /** The node's disk has failed, so only live values can be relied on until {@link CaughtUp}. */

@@ -58,6 +58,8 @@ final class StoreWire {
         switch (Wire.text(json, "event")) {
           case "snapshot_begin" -> new StoreEvent.SnapshotBegin(group);
           case "value" -> new StoreEvent.Changed(value(json));
+          case "conflict" ->
+              new StoreEvent.Conflict(value(json), new Stamp(Wire.text(json, "winner")));
           case "snapshot_end" -> new StoreEvent.SnapshotEnd(group);
           case "caught_up" -> new StoreEvent.CaughtUp(group);
           case "dropped" -> new StoreEvent.Dropped(group, Wire.text(json, "key"), stamp(json));
@@ -74,7 +76,8 @@ final class StoreWire {
         Wire.text(json, "author"),
         json.path("cleared").asBoolean(),
         Wire.payload(json),
-        Optional.ofNullable(json.get("expires_ms")).map(ms -> Duration.ofMillis(ms.asLong())));
+        Optional.ofNullable(json.get("expires_ms")).map(ms -> Duration.ofMillis(ms.asLong())),
+        Optional.ofNullable(json.get("revoked")).map(JsonNode::asText));
   }
 
   static Stamp stamp(JsonNode json) {

@@ -9,6 +9,7 @@ import java.util.Optional;
  * @param author the device whose node stamped and signed it
  * @param cleared the key has no value from this stamp on, because it was cleared or has expired
  * @param expiresIn the time that it had left when the node told of it
+ * @param revoked the device whose revocation has cleared the key, if that is what did
  */
 public record Value(
     String group,
@@ -17,4 +18,17 @@ public record Value(
     String author,
     boolean cleared,
     Payload payload,
-    Optional<Duration> expiresIn) {}
+    Optional<Duration> expiresIn,
+    Optional<String> revoked) {
+  /** One that a client has put. */
+  public Value(
+      String group,
+      String key,
+      Stamp stamp,
+      String author,
+      boolean cleared,
+      Payload payload,
+      Optional<Duration> expiresIn) {
+    this(group, key, stamp, author, cleared, payload, expiresIn, Optional.empty());
+  }
+}

@@ -127,6 +127,27 @@ class EarlierFormatsIT {
     field.ana.sees(1);
   }
 
+  /** Only ana's disk has that value, in a note. */
+  @Test
+  void aValueThatWasOverwrittenReachesAnotherMemberAndOutlastsTheRevocationOfItsSuccessor() {
+    Job ana = start(field.ana, "keys", "ana").shows(" ready ");
+    start(field.ben, "keys", "dan");
+    field.ben.sees(2);
+    assertThat(field.ben.run("harrow values ops").out())
+        .contains("ben: level = high")
+        .doesNotContain("conflict");
+    ana.kill();
+
+    field.ben.run("harrow ca revoke ca ben");
+    field.ben.start("harrow ca announce ben.revocation").exit();
+
+    watch(field.ben).shows("\"event\":\"conflict\".*\"key\":\"level\".*\"text\":\"low\"");
+    assertThat(field.ben.run("harrow values ops").out())
+        .contains(
+            "level is cleared, since ben was revoked\n"
+                + "  earlier, and may be out of date, from ana: level = low\n");
+  }
+
   @Test
   void theBridgeStillHasItsSessionAndItsRetainedValue() {
     start(field.ana, "keys", "ana").shows(" ready ");

@@ -136,6 +136,29 @@ class StoreIT {
   }
 
   @Test
+  void theLoserOfTwoValuesThatWerePutApartIsToldAsAConflict() throws Exception {
+    at(ana.start()).put(Mirror.of("road", "mined"));
+    ana.kill();
+    Mirror watcher = at(bo.start());
+    Stamp winner = watcher.put(Mirror.of("road", "open")).stamp();
+    at(ana.start()).withMembers(2);
+
+    watcher.until(() -> !watcher.all(StoreEvent.Conflict.class).isEmpty());
+    StoreEvent.Conflict conflict = watcher.all(StoreEvent.Conflict.class).getFirst();
+    assertThat(conflict.winner()).isEqualTo(winner);
+    assertThat(conflict.loser().payload()).isEqualTo(new Payload.Text("mined"));
+    String socket = bo.socket.toString();
+    assertThat(machine.run("", machine.launcher, "values", "ops", "--socket", socket))
+        .isEqualTo(new Machine.Ended(0, "bo: road = open\n  conflict from ana: road = mined\n"));
+    assertThat(
+            machine
+                .run("", machine.launcher, "values", "ops", "--json", "--socket", socket)
+                .output())
+        .containsPattern(
+            "\"event\":\"conflict\".*\"text\":\"mined\",\"winner\":\"" + winner.text());
+  }
+
+  @Test
   void aClearedKeyStaysClearedWhenAnOldDiskComesBack() throws Exception {
     Mirror writer = at(ana.start());
     at(bo.start()).withMembers(2).put(Mirror.of("gate", "open"));

@@ -7,6 +7,7 @@ import harrow.protocol.store.Stamp;
 public sealed interface StoreNotice
     permits StoreNotice.Stored,
         StoreNotice.Value,
+        StoreNotice.Conflict,
         StoreNotice.Mark,
         StoreNotice.WatchFailed,
         KeptNotice {
@@ -14,6 +15,9 @@ public sealed interface StoreNotice
   record Stored(String ref, Stamp stamp) implements StoreNotice {}
 
   record Value(Replica.Value value) implements StoreNotice {}
+
+  /** A value that the one with the stamp {@code winner} is not known to have seen. */
+  record Conflict(Replica.Value value, Stamp winner) implements StoreNotice {}
 
   /** The stages of a watch. */
   enum Mark implements StoreNotice {
@@ -29,6 +33,7 @@ public sealed interface StoreNotice
     return switch (this) {
       case Stored stored -> (long) Character.BYTES * stored.ref.length();
       case Value value -> value.value.record().weight();
+      case Conflict conflict -> conflict.value.record().weight();
       case Mark _, WatchFailed _, KeptNotice _ -> 0;
     };
   }

@@ -47,7 +47,12 @@ final class Watch extends PageFeed<Replica.Page> {
 
   @Override
   boolean onPage(Replica.Page page) {
-    page.values().forEach(value -> tell(new StoreNotice.Value(value)));
+    for (Replica.Value value : page.values()) {
+      tell(new StoreNotice.Value(value));
+      value
+          .conflicts()
+          .forEach(loser -> tell(new StoreNotice.Conflict(loser, value.record().stamp())));
+    }
     cursor = page.cursor();
     if (!page.last()) {
       return true;

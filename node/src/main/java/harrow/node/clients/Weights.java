@@ -27,7 +27,7 @@ final class Weights {
   }
 
   static long of(Replica.Page page) {
-    return page.values().stream().mapToLong(value -> RECORD_BYTES + value.record().weight()).sum();
+    return page.values().stream().mapToLong(value -> RECORD_BYTES + value.weight()).sum();
   }
 
   static long of(Notice notice) {

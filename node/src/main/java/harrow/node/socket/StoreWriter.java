@@ -44,6 +44,7 @@ final class StoreWriter {
       case KeptNotice kept -> KeptWriter.eventOf(kept);
       case StoreNotice.Stored _ -> "stored";
       case StoreNotice.Value(Replica.Value value) -> value.dropped() ? "dropped" : "value";
+      case StoreNotice.Conflict _ -> "conflict";
       case StoreNotice.Mark mark -> mark.name().toLowerCase(Locale.ROOT);
       case StoreNotice.WatchFailed _ -> "watch_failed";
     };
@@ -57,6 +58,10 @@ final class StoreWriter {
       }
       case StoreNotice.Value(Replica.Value value) ->
           value(json, value, clockMs, json::writeFieldName);
+      case StoreNotice.Conflict(Replica.Value value, Stamp winner) -> {
+        json.writeStringField("winner", winner.text());
+        value(json, value, clockMs, json::writeFieldName);
+      }
       case StoreNotice.Mark _ -> {}
       case KeptNotice kept -> KeptWriter.fields(json, kept, clockMs);
       case StoreNotice.WatchFailed(String reason) -> json.writeStringField("reason", reason);
@@ -72,7 +77,7 @@ final class StoreWriter {
     String author = Credential.nameIn(live.credential());
     value(
         json,
-        new Replica.Value(live.record(), author, live.ageMs(), false),
+        new Replica.Value(live.record(), author, live.ageMs(), false, List.of()),
         clockMs,
         name -> json.writeRaw(",\"" + name + "\":"));
   }

@@ -7,7 +7,10 @@ import java.util.stream.Stream;
 /** The tables of the database. Groups and authors are named by {@link Sealer#idOf}. */
 final class Schema {
   /** SQLite's {@code user_version}. A file with a higher one is left alone. */
-  static final int VERSION = 3;
+  static final int VERSION = 4;
+
+  /** From this version on a key has several slots, which an index finds. */
+  static final int FIRST_INDEXED_BY_KEY = 4;
 
   /** From this version on, a file can be read although its disk has no room for the upgrade. */
   static final int OLDEST_READ_AS_IT_IS = 2;
@@ -67,11 +70,19 @@ final class Schema {
           "CREATE INDEX posts_unread ON posts (grp, arrival) WHERE unread",
           "CREATE INDEX posts_waiting ON posts (grp, waits_for, time_us) WHERE waits_for IS NOT NULL");
 
+  private static final List<String> UPGRADE_TO_4 =
+      List.of("CREATE INDEX IF NOT EXISTS by_key ON records (grp, rest)");
+
   /** What brings a file from that version, which is 0 for a new one, to the present. */
   static List<String> upgradeFrom(int version) {
     // Version 3 has the tables of 2. Its notes say more, and each is rewritten when it next
     // changes.
-    return Stream.of(RECORDS, POSTS, List.of("PRAGMA user_version = " + VERSION))
+    return Stream.of(
+            RECORDS,
+            POSTS,
+            List.<String>of(),
+            UPGRADE_TO_4,
+            List.of("PRAGMA user_version = " + VERSION))
         .skip(version)
         .flatMap(List::stream)
         .toList();

@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,15 @@ final class SqliteGroup implements GroupStorage {
           + IN_RANGE
           + "ORDER BY position";
   private static final String IN_SLOT = "WHERE grp = ? AND position = ? AND rest = ?";
+  private static final String OF_KEY = "WHERE grp = ? AND rest = ? AND position >= 0";
+
+  /** A notice does not count as later than a record, since it may go before it has been read. */
+  private static final String HAS_LATER =
+      """
+      EXISTS (SELECT 1 FROM records later WHERE later.grp = records.grp AND later.rest = records.rest
+        AND later.arrival > records.arrival AND (later.position >= 0 OR records.position < 0))
+      """;
+
   private static final String NOTE = "FROM notes WHERE grp = ? AND kind = ? AND id = ?";
 
   /** More damaged rows than this are removed when they are next read. */
@@ -56,6 +66,7 @@ final class SqliteGroup implements GroupStorage {
   private final String name;
   private final long group;
   private final SqlitePosts posts;
+  private final LongSupplier writer;
   private final Runnable beforeWriting;
   private final Consumer<String> warn;
   private final Set<Long> damaged = new HashSet<>();
@@ -66,6 +77,7 @@ final class SqliteGroup implements GroupStorage {
       StoredAuthors authors,
       EndedClaims ended,
       String name,
+      LongSupplier writer,
       Runnable beforeWriting,
       Consumer<String> warn) {
     this.database = database;
@@ -73,6 +85,7 @@ final class SqliteGroup implements GroupStorage {
     this.authors = authors;
     this.ended = ended;
     this.name = name;
+    this.writer = writer;
     this.beforeWriting = beforeWriting;
     this.warn = warn;
     group = sealer.idOf("group", name.getBytes(UTF_8));
@@ -89,6 +102,23 @@ final class SqliteGroup implements GroupStorage {
     List<Held> found =
         database.list(HELD + IN_SLOT, this::held, group, slot.position(), slot.rest());
     return found.isEmpty() ? null : found.getFirst();
+  }
+
+  @Override
+  public long writer() {
+    return writer.getAsLong();
+  }
+
+  @Override
+  public List<Held> versions(Slot slot) {
+    return isIndexedByKey()
+        ? database.list(HELD + OF_KEY, this::held, group, slot.rest())
+        : database.list(HELD + IN_SLOT, this::held, group, slot.position(), slot.rest());
+  }
+
+  /** A file whose disk had no room for the upgrade is not, and has one slot for each key. */
+  private boolean isIndexedByKey() {
+    return database.number("PRAGMA user_version").orElse(0L) >= Schema.FIRST_INDEXED_BY_KEY;
   }
 
   @Override
@@ -229,11 +259,17 @@ final class SqliteGroup implements GroupStorage {
     // Each file numbers its rows afresh, and all of them come after a cursor in an earlier one.
     long base = database.replacements() << ARRIVAL_BITS;
     database.query(
-        HELD + "WHERE grp = ? AND kind = ? AND arrival > ? ORDER BY arrival",
+        "SELECT arrival, position, rest, author, born_us, sealed, "
+            + (isIndexedByKey() ? HAS_LATER : "position < 0")
+            + " FROM records INDEXED BY by_arrival WHERE grp = ? AND kind = ? AND arrival > ?"
+            + " ORDER BY arrival",
         row ->
-            !(held(row) instanceof Held held)
-                || take.test(
-                    new Arrival(base + row.getLong(1), held, row.getLong(2) == Schema.DROPPED)),
+            take.test(
+                new Arrival(
+                    base + row.getLong(1),
+                    new Slot(row.getLong(2), row.getLong(3)),
+                    row.getLong(2) == Schema.DROPPED ? held(row) : null,
+                    !row.getBoolean(7))),
         group,
         kind.code(),
         after - base);
@@ -252,6 +288,13 @@ final class SqliteGroup implements GroupStorage {
             group,
             authors.idOf(author),
             kind.code())
+        .orElse(0L);
+  }
+
+  @Override
+  public long bytesBeyond(long share) {
+    return database
+        .number("SELECT sum(max(0, bytes - ?)) FROM shares WHERE grp = ?", share, group)
         .orElse(0L);
   }
 
@@ -279,9 +322,8 @@ final class SqliteGroup implements GroupStorage {
   }
 
   @Override
-  public void drop(Slot slot, Held notice) {
+  public void addNotice(Slot slot, Held notice) {
     beforeWriting.run();
-    remove(slot);
     long author = authors.idOf(notice.author());
     long bornUs = notice.bornUs() + database.epochUs();
     database.update(

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import harrow.crypto.Entropy;
 import harrow.crypto.Identity;
+import harrow.protocol.store.Ancestry;
 import harrow.protocol.store.GroupStorage;
 import harrow.protocol.store.Storage;
 import harrow.protocol.store.StorageFailure;
@@ -23,6 +24,8 @@ public final class SqliteStorage implements Storage, AutoCloseable {
   private final EndedClaims ended;
   private final MachineTime time;
   private final Consumer<String> warn;
+  private long writer;
+  private long writersFile = -1;
   private boolean hasPurged;
   private long checkedReplacements = -1;
 
@@ -65,7 +68,17 @@ public final class SqliteStorage implements Storage, AutoCloseable {
 
   @Override
   public GroupStorage of(String group) {
-    return new SqliteGroup(database, sealer, authors, ended, group, this::purgeOnce, warn);
+    return new SqliteGroup(
+        database, sealer, authors, ended, group, this::writer, this::purgeOnce, warn);
+  }
+
+  /** It is odd, since 0 stands for the values of earlier formats. */
+  private long writer() {
+    if (writersFile != database.replacements()) {
+      writersFile = database.replacements();
+      writer = (sealer.random() >>> (Long.SIZE - Ancestry.WRITER_BITS)) | 1;
+    }
+    return writer;
   }
 
   /**

@@ -349,6 +349,7 @@ class HungDiskTest {
       } else if (notice instanceof Notice.FromStore(String _, StoreNotice said)) {
         told.add(
             switch (said) {
+              case StoreNotice.Conflict _ -> "conflict";
               case StoreNotice.Stored stored -> stored.ref() + " stored";
               case StoreNotice.Value value -> "value " + value.value().record().draft().key();
               case StoreNotice.Mark mark -> mark.name();

@@ -15,8 +15,8 @@ import harrow.protocol.api.Priority;
 import harrow.protocol.api.Result;
 import harrow.protocol.store.Draft;
 import harrow.protocol.store.PostReader;
+import harrow.protocol.store.Replica;
 import harrow.protocol.store.Will;
-import harrow.testing.OpenBug;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -222,17 +223,32 @@ class StoreFleetTest {
   }
 
   @Test
-  @OpenBug(id = "B431", failsWith = "the later stamp")
-  void norDoesAClockThatIsSetInTheSplitCount() {
+  void aLaterValueThatLosesToAClockThatWasSetInTheSplitIsToldAsAConflict() {
     List<Client> clients = join(0, 1);
     goAway(0, clients.getLast(), 1);
     disk(0).wallErrorUs = 600 * SECOND;
     pass(1);
-    assertThatALaterStampWins(0, 1);
+    disk(0).replicas.transact(() -> disk(0).replicas.of(GROUP).put(draft("earlier"), 0));
+    pass(10);
+    disk(1).replicas.transact(() -> disk(1).replicas.of(GROUP).put(draft("later"), 0));
+
+    net.cutOff.clear();
+    pass(30);
+
+    for (int rank : List.of(0, 1)) {
+      Replica.Value value = disk(rank).replicas.of(GROUP).read(0, 1000).values().getFirst();
+      assertThat(Stream.concat(Stream.of(value), value.conflicts().stream()))
+          .map(each -> new String(each.record().draft().payload().bytes(), UTF_8))
+          .containsExactlyInAnyOrder("earlier", "later");
+    }
+  }
+
+  private static Draft draft(String text) {
+    return new Draft("k", new Payload(text.getBytes(UTF_8), true), false, Draft.FOR_EVER);
   }
 
   @Test
-  void butOneThatIsSetRightBeforeItMeetsAnybodyDoes() {
+  void aClockThatIsSetRightBeforeItMeetsAnybodyCounts() {
     net.cutOff.add(nodes.get(0));
     disk(0).wallErrorUs = 600 * SECOND;
     join(0, 1);

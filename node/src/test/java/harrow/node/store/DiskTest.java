@@ -84,15 +84,61 @@ class DiskTest {
     Node ana = camp.node("ana");
     camp.limits = Limits.DEFAULT;
     Node greedy = camp.node("greedy");
-    greedy.putMany("g", 80, LARGE);
+    greedy.putMany("g", 200, LARGE);
     camp.link(ana, greedy);
     camp.settle();
     ana.putMany("a", 17, LARGE);
-    assertThat(ana.values()).hasSize(34 + 17);
+    assertThat(ana.values()).hasSize(139 + 17);
     assertThat(ana.warnings)
         .singleElement()
         .asString()
         .startsWith("records of greedy are not kept");
+  }
+
+  @Test
+  void aNewcomerTakesAllThatAnEarlierBuildLetAnAuthorPut() {
+    Node ana = camp.node("ana");
+    ana.putMany("k", 70, "x".repeat(1000));
+    camp.limits = new Limits(40_000, 10_000);
+    Node newcomer = camp.node("newcomer");
+    camp.link(ana, newcomer);
+    camp.settle();
+    assertThat(newcomer.values()).hasSize(70);
+    assertThat(newcomer.page().failure()).isNull();
+  }
+
+  @Test
+  void anAuthorHasItsShareBackWhenAnotherDeviceHasClearedItsValues() {
+    Node ana = camp.node("ana");
+    Node bo = camp.node("bo");
+    camp.link(ana, bo);
+    ana.putMany("a", 17, LARGE);
+    camp.settle();
+    ana.values().keySet().forEach(key -> bo.put(Camp.clearing(key)));
+    camp.settle();
+
+    ana.putMany("next", 17, LARGE);
+    camp.settle();
+
+    assertThat(bo.values()).hasSize(17).isEqualTo(ana.values());
+    assertThat(bo.page().values()).allMatch(value -> value.conflicts().isEmpty());
+  }
+
+  @Test
+  void clearingAnotherDevicesValuesFreesRoomInAFullStore() {
+    Node ana = camp.node("ana");
+    Node bo = camp.node("bo");
+    Node cy = camp.node("cy");
+    camp.link(ana, bo, cy);
+    ana.putMany("a", 17, LARGE);
+    bo.putMany("b", 17, LARGE);
+    camp.settle();
+    cy.put(Camp.clearing("a1"));
+    camp.settle();
+
+    cy.put("c", LARGE);
+
+    assertThat(cy.values()).hasSize(34).containsKey("c");
   }
 
   @Test

@@ -4,8 +4,6 @@ import static harrow.protocol.station.Agenda.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import harrow.node.store.Camp.Node;
-import harrow.protocol.store.Limits;
 import harrow.protocol.store.PostReader;
 import harrow.testing.OpenBug;
 import java.io.IOException;
@@ -36,35 +34,6 @@ class OpenStoreBugsTest extends KeptCamp {
   }
 
   @Test
-  @OpenBug(id = "B437", failsWith = "what the thief overwrote")
-  void aRevocationBringsBackWhatAThiefOverwrote() {
-    ana.put("road", "closed");
-    camp.link(ana, bo);
-    camp.settle();
-    bo.put("road", "open");
-    camp.settle();
-    revoke(bo, ana);
-    camp.settle();
-    assertThat(ana.values()).as("what the thief overwrote").containsEntry("road", "closed");
-  }
-
-  @Test
-  @OpenBug(id = "B437", failsWith = "what the thief overwrote")
-  void aValueUnderARevokedOneOutlivesItsAuthor() {
-    ana.put("road", "closed");
-    camp.link(ana, bo, cy);
-    camp.settle();
-    ana.kill();
-    cy.put("road", "open");
-    camp.settle();
-    revoke(cy, bo);
-    camp.settle();
-    assertThat(bo.page().values().getLast().record().draft().payload().bytes())
-        .as("what the thief overwrote")
-        .isNotEmpty();
-  }
-
-  @Test
   @OpenBug(id = "B435", failsWith = "the time left")
   void whatHasExpiredWhileItsHolderWasOffPassesAsFreshNowhere() {
     deliver(ana, send(ana, "order"), bo);
@@ -79,17 +48,6 @@ class OpenStoreBugsTest extends KeptCamp {
         .map(node -> ((PostReader.Message) after(node, null).entries().getLast()).leftUs())
         .as("the time left")
         .containsOnly(0L);
-  }
-
-  @Test
-  @OpenBug(id = "B748", failsWith = "at a newcomer")
-  void aNewcomerTakesAllThatAnEarlierBuildLetAnAuthorPut() {
-    ana.putMany("k", 30, "x".repeat(1000));
-    camp.limits = new Limits(40_000, 10_000);
-    Node newcomer = camp.node("newcomer");
-    camp.link(ana, newcomer);
-    camp.settle();
-    assertThat(newcomer.values().keySet()).as("at a newcomer").hasSize(30);
   }
 
   @Test

@@ -12,7 +12,6 @@ import harrow.protocol.api.Priority;
 import harrow.protocol.store.Draft;
 import harrow.protocol.store.Stamp;
 import harrow.protocol.store.Will;
-import harrow.testing.OpenBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
@@ -170,7 +169,6 @@ class ReissueTest extends KeptCamp {
   }
 
   @Test
-  @OpenBug(id = "B432", failsWith = "drive")
   void norDoesSigningThemTwice() {
     assertNothingIsUndoneAfterIssues(2);
   }

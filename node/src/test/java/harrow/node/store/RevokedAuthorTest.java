@@ -18,7 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** X1: a revocation clears its device's keys, and takes no key back to an older value. */
+/** X13: a revocation clears its device's keys, and takes no key back to an older value. */
 class RevokedAuthorTest {
   @AutoClose private Camp camp;
 
@@ -199,6 +199,63 @@ class RevokedAuthorTest {
     assertThat(camp.takeTraffic()).isZero();
   }
 
+  @Test
+  void aValueUnderARevokedOneOutlivesItsAuthorAndReachesANewcomer() {
+    Node hq = camp.node("hq");
+    Node convoy = camp.node("convoy");
+    Node thief = camp.node("thief");
+    hq.put("road", "closed");
+    camp.link(hq, convoy, thief);
+    camp.settle();
+    hq.kill();
+    thief.put("road", "open");
+    camp.settle();
+    Node newcomer = camp.node("newcomer");
+    revoke(thief, convoy, newcomer);
+    camp.link(convoy, newcomer);
+    camp.settle();
+
+    for (Node node : List.of(convoy, newcomer)) {
+      assertThat(node.values()).as("it may have been rightly replaced").isEmpty();
+      assertThat(carried(node)).containsExactly("closed");
+      assertThat(new Mirror(node).read().conflicts("road")).containsExactly("hq: closed");
+    }
+    newcomer.put("road", "closed");
+    camp.settle();
+    assertThat(convoy.values()).containsEntry("road", "closed");
+    assertThat(new Mirror(convoy).read().conflicts("road")).isEmpty();
+  }
+
+  @Test
+  void aWatcherThatGoesByStampsFollowsAValueThatStandsAgainHoweverFarBehindItIs() {
+    Node hq = camp.node("hq");
+    Node post = camp.node("post");
+    Node convoy = camp.node("convoy");
+    Node thief = camp.node("thief");
+    revoke(thief, hq, post);
+    thief.start();
+    for (Node writer : List.of(hq, post, thief)) {
+      writer.put("road", writer.identity.name());
+      camp.settle();
+    }
+    camp.link(thief, convoy);
+    camp.settle();
+    Mirror behind = new Mirror(convoy).read();
+    thief.put("road", "thief again");
+    camp.settle();
+    revoke(thief, convoy);
+    camp.link(convoy, hq);
+    camp.settle();
+    Mirror inStep = new Mirror(convoy).read();
+    assertThat(inStep.values()).isEqualTo(Map.of("road", "hq"));
+
+    camp.link(hq, post);
+    camp.settle();
+
+    assertThat(List.of(behind.read().values(), inStep.read().values()))
+        .containsOnly(Map.of("road", "post"));
+  }
+
   private static List<String> carried(Node node) {
     return node.page().values().stream()
         .filter(value -> !value.dropped() && !value.record().erased())
@@ -228,7 +285,7 @@ class RevokedAuthorTest {
     camp.settle();
     assertThat(List.of(hq.values(), convoy.values()))
         .as("with its author away")
-        .containsOnly(Map.of());
+        .containsOnly(Map.of("ford", "closed"));
 
     post.start();
     revoke(thief, post);

@@ -149,21 +149,23 @@ public final class Claims {
     if (draft.key().isEmpty()) {
       return Optional.of(new Firing(draft.payload(), will.priority(), draft.expires(), 0));
     }
-    Held held = records.get(RecordKind.VALUE, draft.key());
+    Versions versions = records.values.of(draft.key());
+    Held held = versions.top();
     if (showsLaterClaim(held, note)) {
       return Optional.empty();
     }
     long earlierUs = note.firedUs != 0 ? note.firedUs : unsavedUs;
-    long timeUs = earlierUs != 0 ? earlierUs : timeOfWill(note, held);
-    Held fired = records.sign(note.content(RecordKind.VALUE, timeUs, draft));
+    long timeUs = earlierUs != 0 ? earlierUs : justAfter(note, held);
+    Held fired =
+        records.values.findOwn(versions, earlierUs, draft) instanceof Held saved
+            ? saved
+            : records.values.sign(note.content(RecordKind.VALUE, timeUs, draft), versions);
     if (earlierUs != 0 && held != null && held.record().beats(fired.record())) {
       return Optional.empty();
     }
     if (note.firedUs == 0) {
       records.merge(fired);
       save(id, new Note(note.name, note.stamp, will, timeUs));
-    } else if (held != null) {
-      fired = held.record().stamp().equals(fired.record().stamp()) ? held : fired;
     }
     return Optional.of(
         new Firing(
@@ -196,11 +198,6 @@ public final class Claims {
 
   private void save(long id, Note note) {
     records.shelf.putNote(NOTE_KIND, id, note.encode());
-  }
-
-  /** It also beats the {@linkplain Renewals renewal} of the value that it replaces. */
-  private long timeOfWill(Note note, @Nullable Held replaced) {
-    return Math.max(note.stamp.timeUs() + 1, records.justAfter(replaced) + Renewals.STEP_US);
   }
 
   private long justAfter(Note note, @Nullable Held replaced) {

@@ -21,6 +21,13 @@ public record Content(RecordKind kind, long timeUs, Draft draft, String claimant
     return new Content(kind, timeUs, draft.withBytes(bytes), claimant, claimedUs);
   }
 
+  /** Its length as it is written. */
+  int bytes() {
+    Writer out = new Writer(256 + draft.payload().bytes().length);
+    write(out);
+    return out.size();
+  }
+
   void write(Writer out) {
     draft.write(out.number(kind.code()).id(timeUs));
     out.text(claimant);

@@ -28,6 +28,10 @@ public record Draft(String key, Payload payload, boolean clear, long lifetimeS) 
   private static final int TEXT = 1;
   private static final int CLEAR = 2;
 
+  static Draft clearing(String key) {
+    return new Draft(key, new Payload(new byte[0], true), true, FOR_EVER);
+  }
+
   public boolean expires() {
     return lifetimeS != FOR_EVER;
   }

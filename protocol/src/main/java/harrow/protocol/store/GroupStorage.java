@@ -11,9 +11,16 @@ public interface GroupStorage {
   /**
    * A record in the order of arrival at this node.
    *
-   * @param dropped whether this says that the record is gone, because its author was revoked
+   * @param notice the key and stamp that watchers must forget, if that is all that the row says
+   * @param isLatest whether nothing of its key has arrived since
    */
-  record Arrival(long number, Held held, boolean dropped) {}
+  record Arrival(long number, Slot slot, @Nullable Held notice, boolean isLatest) {}
+
+  /** Stands for this run of the node on its present file. See {@link Ancestry#writer}. */
+  long writer();
+
+  /** The records in all the slots of that slot's key. */
+  List<Held> versions(Slot slot);
 
   @Nullable Held get(Slot slot);
 
@@ -41,14 +48,17 @@ public interface GroupStorage {
 
   long bytes(Credential author, RecordKind kind);
 
+  /** By how much authors exceed that share of a kind, all together. */
+  long bytesBeyond(long share);
+
   /** The authors that have records here. */
   List<Credential> authors();
 
   /** Where an author's oldest records are. */
   List<Slot> slotsOf(Credential author, int limit);
 
-  /** Empties a slot. Until the node restarts, that record is an arrival that says so. */
-  void drop(Slot slot, Held notice);
+  /** Adds an arrival for that slot's key, which lasts until the node restarts. */
+  void addNotice(Slot slot, Held notice);
 
   /** The earliest {@link Held#dueUs}. */
   long nextDueUs();

@@ -26,10 +26,8 @@ public record Held(SignedRecord record, Credential author, long bornUs) {
     return new LiveRecord(ageMs(nowUs), author.encode(), record);
   }
 
-  /** Its key and payload, for the rest of its life. */
-  Draft whatIsLeftAt(long nowUs, boolean clears) {
-    Draft was = record.draft();
-    long leftS = was.expires() ? Math.ceilDiv(dueUs() - nowUs, SECOND) : Draft.FOR_EVER;
-    return new Draft(was.key(), was.payload(), clears, leftS);
+  /** Its record, without the payload if that has expired. */
+  SignedRecord recordAt(long nowUs) {
+    return dueUs() <= nowUs ? record.erase() : record;
   }
 }

@@ -13,8 +13,8 @@ public final class NoteKinds {
   static final int REVOCATION = 8;
   static final int FEED_HEADER = 9;
   static final int FEED_RUN_STATE = 30;
-  static final int OVERWRITTEN = 14;
-  static final int OWN_VALUE = 15;
+  static final int FORMAT_3_OVERWRITTEN = 14;
+  static final int FORMAT_3_OWN_VALUE = 15;
   static final int EXPIRED_KEY = 16;
   static final int SUCCESSOR = 17;
   static final int PROVISIONAL = 18;
@@ -28,6 +28,9 @@ public final class NoteKinds {
   static final int ACKNOWLEDGED = 11;
   static final int EPOCH = 12;
   static final int HOLES = 13;
+
+  /** A key under whose value one of this device's lies. */
+  static final int REPLACED = 35;
 
   private NoteKinds() {}
 }

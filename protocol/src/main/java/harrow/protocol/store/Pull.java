@@ -301,7 +301,7 @@ final class Pull {
     Credential author = authors.get(in.upTo(authors.size() - 1));
     long bornUs = records.nowUs() - records.waitedUs() - LiveRecord.readAgeMs(in) * MS;
     SignedRecord record = SignedRecord.read(in);
-    long position = records.slotOf(record).position();
+    long position = records.slotOf(new Held(record, author, bornUs)).position();
     require(query instanceof Query.Fetch && query.range().contains(position), "not asked for");
     progressed |= position >= resumeAt;
     resumeAt = Math.max(resumeAt, position + 1);

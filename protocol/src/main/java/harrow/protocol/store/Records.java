@@ -1,7 +1,6 @@
 package harrow.protocol.store;
 
 import harrow.crypto.Credential;
-import harrow.crypto.Identity;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
@@ -10,12 +9,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One group's records, and the rules for what may enter and what must go (X2, X3, X8). */
 final class Records {
-  /** Sides of a split fill their stores separately, and must still come to hold the same. */
-  private static final int SLACK = 2;
-
-  /** A key that has a value can always be cleared, if the clearing's payload is no longer. */
-  private static final int SMALL_CLEARING_BYTES = 256;
-
   /** Finding them takes a sort of all, so they are read this many at a time. */
   private static final int MAX_VOID_SLOTS = 32 << 10;
 
@@ -27,9 +20,9 @@ final class Records {
   final KnownRevocations revocations = new KnownRevocations(this);
 
   final Successors successors = new Successors(this);
-  final Renewals renewals = new Renewals(this);
-  final Overwritten overwritten;
-  private final RevokedValues revoked;
+  final Room room;
+  final Values values;
+  final Format3Values format3 = new Format3Values(this);
   private final Replicas.Context context;
 
   private final HybridClock postClock;
@@ -51,8 +44,8 @@ final class Records {
     clock = new HybridClock(context.storage());
     postClock = new HybridClock(context.storage());
     savedClock = new SavedClock(clock, context.storage(), shelf);
-    overwritten = new Overwritten(this, context.limits().authorBytes());
-    revoked = new RevokedValues(this, context.limits());
+    room = new Room(group, shelf, context.limits());
+    values = new Values(this, context.limits());
   }
 
   long nowUs() {
@@ -90,28 +83,38 @@ final class Records {
     return Slot.of(context.identity().authority(), group, kind, key);
   }
 
-  Slot slotOf(SignedRecord record) {
-    return slotOf(record.content().kind(), record.draft().key());
+  /** Whether this device is revoked, so that it can sign nothing. */
+  boolean isRevoked() {
+    return authors.isRevoked(self());
   }
 
+  /** The slot that stands for all those of that record's key. */
+  Slot keyOf(Held held) {
+    return slotOf(held.record().content().kind(), held.record().draft().key());
+  }
+
+  Slot slotOf(Held held) {
+    return keyOf(held).inLane(context.identity().authority(), Versions.laneOf(held));
+  }
+
+  /** The record of that key with the highest stamp. */
   @Nullable Held get(RecordKind kind, String key) {
-    return get(slotOf(kind, key));
+    if (kind == RecordKind.VALUE) {
+      return values.of(key).top();
+    }
+    Held held = shelf.get(slotOf(kind, key));
+    if (held == null || !successors.isVoid(held.author())) {
+      return held;
+    }
+    remove(held);
+    return null;
   }
 
-  /** The same for a reader, which must not write. */
+  /** The same for a claim and a reader, which must not write. */
   @Nullable Held peek(RecordKind kind, String key) {
     return shelf.get(slotOf(kind, key)) instanceof Held held && !successors.isVoid(held.author())
         ? held
         : null;
-  }
-
-  private @Nullable Held get(Slot slot) {
-    Held held = shelf.get(slot);
-    if (held == null || !successors.isVoid(held.author())) {
-      return held;
-    }
-    drop(slot, held);
-    return shelf.get(slot);
   }
 
   /** The time for a new record in place of that one. */
@@ -134,30 +137,36 @@ final class Records {
     return timeUs + 1;
   }
 
+  /** Signs a claim. */
   Held sign(Content content) {
-    Identity me = context.identity();
-    if (authors.isRevoked(me.credential())) {
-      throw new Refusal("this device has been revoked");
-    }
-    return new Held(SignedRecord.sign(me, group, content), me.credential(), nowUs());
+    return sign(content, null);
   }
 
-  /** Signs and stores a client's record, or refuses for want of room. */
+  Held sign(Content content, @Nullable Ancestry ancestry) {
+    if (isRevoked()) {
+      throw new Refusal("this device has been revoked");
+    }
+    return new Held(
+        SignedRecord.sign(context.identity(), group, content, ancestry), self(), nowUs());
+  }
+
+  /** Signs the clearing that frees the room of this device's own value. */
+  Held retire(Held value) {
+    return new Held(
+        SignedRecord.retirementOf(value.record(), context.identity(), group), self(), nowUs());
+  }
+
+  /** Signs and stores a client's claim, or refuses for want of room. */
   Held write(Content content, @Nullable Held replaced) {
     Held held = sign(content);
-    if (lackOfRoom(held, replaced, 1) instanceof String reason) {
+    if (room.lackForOwn(changeOf(held, replaced)) instanceof String reason) {
       throw new Refusal(reason);
     }
-    store(slotOf(held.record()), held, replaced);
+    store(held);
     return held;
   }
 
-  /** Signs and stores a record that no client has asked for. */
-  void restate(Content content) {
-    cleared |= merge(sign(content));
-  }
-
-  /** Stores a record if it beats what its slot holds, and returns whether it did. */
+  /** Stores a record unless it is obsolete or has no room, and returns whether it did. */
   boolean merge(Held offered) {
     boolean expired = offered.dueUs() <= nowUs() || offered.record().erased();
     if (successors.isVoid(offered.author()) || (expired && isDeletedAtExpiry(offered))) {
@@ -165,83 +174,64 @@ final class Records {
     }
     Held held = expired ? erased(offered) : offered;
     clock.follow(held.record().stamp().timeUs());
-    Slot slot = slotOf(held.record());
-    Held replaced = get(slot);
-    if (replaced != null && !held.record().beats(replaced.record())) {
+    if (held.record().content().kind() == RecordKind.VALUE) {
+      return values.merge(held);
+    }
+    Held replaced = get(RecordKind.CLAIM, held.record().draft().key());
+    if ((replaced != null && !held.record().beats(replaced.record()))
+        || !hasRoomFor(changeOf(held, replaced))) {
       return false;
     }
-    if (replaced == null && revoked.clearingOver(slot, held.record()) instanceof Held clearing) {
-      cleared = true;
-      return merge(clearing);
-    }
-    if (lackOfRoom(held, replaced, SLACK) instanceof String reason) {
-      overflow = reason;
-      if (!warned) {
-        context.warn().accept("records of " + held.author().name() + " are not kept: " + reason);
-      }
-      warned = true;
-      return false;
-    }
-    store(slot, held, replaced);
-    if (!authors.isRevoked(self()) && revoked.correctionOf(slot, held) instanceof Content better) {
-      Held correction = sign(better);
-      if (lackOfRoom(correction, held, SLACK) == null) {
-        cleared = true;
-        store(slot, correction, held);
-      }
-    }
+    store(held);
     return true;
   }
 
-  private void store(Slot slot, Held held, @Nullable Held replaced) {
-    if (replaced != null) {
-      overwritten.onReplaced(slot, replaced, held);
+  private static Room.Change changeOf(Held claim, @Nullable Held replaced) {
+    return new Room.Change(
+        claim, replaced == null ? List.of() : List.of(replaced), replaced != null);
+  }
+
+  /** Whether a record that no client is waiting for can be stored. If not, watchers are told. */
+  boolean hasRoomFor(Room.Change change) {
+    if (!(room.lackForFetched(change) instanceof String reason)) {
+      return true;
     }
+    overflow = reason;
+    if (!warned) {
+      context
+          .warn()
+          .accept("records of " + change.added().author().name() + " are not kept: " + reason);
+    }
+    warned = true;
+    return false;
+  }
+
+  void store(Held held) {
     savedClock.load();
     changed = true;
-    shelf.put(slot, held);
+    shelf.put(slotOf(held), held);
     savedClock.save();
   }
 
-  private @Nullable String lackOfRoom(Held held, @Nullable Held replaced, int slack) {
-    int bytes = held.record().encode().length;
-    int freed = replaced == null ? 0 : replaced.record().encode().length;
-    Draft draft = held.record().draft();
-    boolean clears = draft.clear() && draft.payload().bytes().length <= SMALL_CLEARING_BYTES;
-    boolean shrinks = replaced != null && (clears || held.record().erased());
-    boolean needsNoRoom = shrinks || bytes <= freed;
-    boolean replacesOwn = replaced != null && replaced.author().equals(held.author());
-    if (needsNoRoom && (replacesOwn || slack == SLACK)) {
-      return null;
-    }
-    Limits limits = context.limits();
-    if (!needsNoRoom && shelf.bytes() + bytes - freed > slack * limits.groupBytes()) {
-      return "the store of "
-          + group
-          + " is full at "
-          + (limits.groupBytes() >> 20)
-          + " MiB; clear some values";
-    }
-    // A later member never sees what was replaced, so taking over a key counts for the share.
-    int ownFreed = replacesOwn ? freed : 0;
-    long used = shelf.bytes(held.author(), held.record().content().kind());
-    return used + bytes - ownFreed > (shrinks ? SLACK : slack) * limits.authorBytes()
-        ? held.author().name()
-            + " has used its "
-            + (limits.authorBytes() >> 20)
-            + " MiB of the store of "
-            + group
-            + "; clear some of its values"
-        : null;
+  void remove(Held held) {
+    changed = true;
+    shelf.remove(slotOf(held));
   }
 
-  /**
-   * Whether this node's claims take under a sixteenth of their share, and the store is not half
-   * full.
-   */
+  /** Has watchers forget that record's key if they hold that stamp. */
+  void tellDropped(Held ofKey, Stamp stamp) {
+    changed = true;
+    shelf.addNotice(
+        keyOf(ofKey), new Held(ofKey.record().asNoticeOf(stamp), ofKey.author(), ofKey.bornUs()));
+  }
+
+  /** This node has stored a record that no message carries, so its neighbours need an offer. */
+  void onOwnAccord() {
+    cleared = true;
+  }
+
   boolean hasRoomForClaims() {
-    return shelf.bytes(self(), RecordKind.CLAIM) < context.limits().authorBytes() / 16
-        && shelf.bytes() < context.limits().groupBytes() / 2;
+    return room.isAmpleForClaims(self());
   }
 
   /** Erases or deletes some of what has expired, and returns when more will have. */
@@ -250,9 +240,9 @@ final class Records {
         shelf.dueBy(nowUs(), Posts.BATCH_BYTES).stream().limit(Posts.BATCH_ROWS).toList()) {
       changed = true;
       if (isDeletedAtExpiry(held)) {
-        shelf.remove(slotOf(held.record()));
+        shelf.remove(slotOf(held));
       } else {
-        shelf.put(slotOf(held.record()), erased(held));
+        shelf.put(slotOf(held), erased(held));
       }
     }
     return shelf.nextDueUs();
@@ -268,6 +258,10 @@ final class Records {
 
   /** Removes a batch of revoked authors' records, and returns whether there was any. */
   boolean dropRevoked() {
+    if (isRevoked()) {
+      // It cannot sign what must take their place, and without that older values would return.
+      return false;
+    }
     if (voidSlots.isEmpty()) {
       shelf.authors().stream()
           .filter(successors::isVoid)
@@ -282,23 +276,11 @@ final class Records {
             && voidSlots.poll() instanceof Slot slot;
         rows++) {
       if (shelf.get(slot) instanceof Held held && successors.isVoid(held.author())) {
-        drop(slot, held);
+        var _ = get(held.record().content().kind(), held.record().draft().key());
         bytes += held.record().weight();
       }
     }
     return rows > 0;
-  }
-
-  /** X1: its key is cleared, since a member that was away may hold what it had replaced. */
-  private void drop(Slot slot, Held held) {
-    changed = true;
-    shelf.drop(slot, new Held(held.record().withoutPayload(), held.author(), held.bornUs()));
-    if (!isDeletedAtExpiry(held)
-        && !authors.isRevoked(self())
-        && revoked.clearingFor(slot, held) instanceof Held clearing) {
-      cleared = true;
-      merge(clearing);
-    }
   }
 
   /** One for each kind, by its code. */
@@ -306,7 +288,7 @@ final class Records {
     return Arrays.stream(RecordKind.values()).map(kind -> shelf.fingerprint(kind.range())).toList();
   }
 
-  /** Whether it has cleared or restored a key of its own accord since this was last asked. */
+  /** Whether it has stored a record of its own accord since this was last asked. */
   boolean takeCleared() {
     boolean any = cleared;
     cleared = false;
@@ -329,7 +311,8 @@ final class Records {
     if (!committed) {
       savedClock.onRollback();
       revocations.onRollback();
-      renewals.onRollback();
+      values.onRollback();
+      format3.onRollback();
     }
     boolean wasChanged = changed;
     changed = false;

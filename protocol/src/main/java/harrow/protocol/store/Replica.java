@@ -11,7 +11,6 @@ import harrow.protocol.store.Offer.Gathered;
 import harrow.protocol.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,9 +30,21 @@ public final class Replica {
   /**
    * A value as a watcher is told of it.
    *
-   * @param dropped whether it is void, because its author was revoked
+   * @param dropped whether it is void, because of a revocation
+   * @param conflicts the key's other values that no later put is known to have seen
    */
-  public record Value(SignedRecord record, String author, long ageMs, boolean dropped) {}
+  public record Value(
+      SignedRecord record, String author, long ageMs, boolean dropped, List<Value> conflicts) {
+    static Value of(Held held, long nowUs, boolean dropped) {
+      return new Value(
+          held.recordAt(nowUs), held.author().name(), held.ageMs(nowUs), dropped, List.of());
+    }
+
+    /** About how many bytes of memory it keeps in use. */
+    public long weight() {
+      return record.weight() + conflicts.stream().mapToLong(Value::weight).sum();
+    }
+  }
 
   /**
    * Values in the order of their arrival.
@@ -96,26 +107,29 @@ public final class Replica {
    */
   public LiveRecord put(Draft draft, long claim) {
     records.revocations.note();
-    Held replaced = records.get(RecordKind.VALUE, draft.key());
-    Content content = claims.contentFor(claim, records.timeAfter(replaced), draft);
-    return records.write(content, replaced).toLive(records.nowUs());
+    Versions held = records.values.of(draft.key());
+    Content content = claims.contentFor(claim, records.timeAfter(held.top()), draft);
+    return records.values.put(content, held).toLive(records.nowUs());
   }
 
   /** Gives an earlier put's record once more, or throws a {@link Refusal}. It stores nothing. */
   public LiveRecord repeat(Draft draft, long claim, Stamp stamp) {
-    if (records.get(RecordKind.VALUE, draft.key()) instanceof Held held
-        && (held.record().stamp().equals(stamp) || records.renewals.isRenewalOf(held, stamp))
-        && held.record().isOf(draft)
-        && (claim == 0
-            || claims
-                .contentFor(claim, 0, draft)
-                .claimant()
-                .equals(held.record().content().claimant()))) {
-      return held.toLive(records.nowUs());
+    Versions held = records.values.of(draft.key());
+    Content content = claims.contentFor(claim, stamp.timeUs(), draft);
+    for (Held value : held.values()) {
+      if (value.record().stamp().equals(stamp)
+          && value.record().isOf(draft)
+          && (claim == 0 || content.claimant().equals(value.record().content().claimant()))) {
+        return value.toLive(records.nowUs());
+      }
     }
-    // Signatures are deterministic, so the digest comes out the same only for the very same put.
-    Held again = records.sign(claims.contentFor(claim, stamp.timeUs(), draft));
+    // The digest comes out the same only for the very same put, which may be of an earlier format.
+    Held again = records.values.signAgain(content, held);
     if (!again.record().stamp().equals(stamp)) {
+      again = records.sign(content, null);
+    }
+    // A client can work a digest out, and must not choose a time that freezes the key.
+    if (!again.record().stamp().equals(stamp) || stamp.timeUs() > records.timeAfter(held.top())) {
       throw new Refusal("that is not the stamp of this put");
     }
     return again.toLive(records.nowUs());
@@ -211,29 +225,20 @@ public final class Replica {
 
   /** Reads the values that arrived after the cursor, up to about that many bytes. */
   public Page read(long cursor, long maxBytes) {
-    var page =
-        new Predicate<GroupStorage.Arrival>() {
-          final List<Value> values = new ArrayList<>();
-          long end = cursor;
-          long bytes;
-
-          @Override
-          public boolean test(GroupStorage.Arrival arrival) {
-            Held held = arrival.held();
-            long nowUs = records.nowUs();
-            SignedRecord record = held.dueUs() <= nowUs ? held.record().erase() : held.record();
-            boolean dropped = arrival.dropped() || records.successors.isVoid(held.author());
-            values.add(new Value(record, held.author().name(), held.ageMs(nowUs), dropped));
-            end = arrival.number();
-            bytes += record.weight();
-            return bytes < maxBytes;
-          }
-        };
-    records.shelf.arrivals(RecordKind.VALUE, cursor, page);
+    List<Value> values = new ArrayList<>();
+    long[] weight = {0};
+    long end =
+        records.values.read(
+            cursor,
+            told -> {
+              values.addAll(told);
+              weight[0] += told.stream().mapToLong(Value::weight).sum();
+              return weight[0] < maxBytes;
+            });
     return new Page(
-        page.values,
-        page.end,
-        page.bytes < maxBytes,
+        values,
+        end,
+        weight[0] < maxBytes,
         reported == Gathered.RECORDS
             && exchange.gathered() == Gathered.RECORDS
             && !records.refusesValues
@@ -275,10 +280,7 @@ public final class Replica {
     records.savedClock.load();
     boolean isDropping =
         dropRevoked()
-            || (failure == null
-                && exchange.hasCompany()
-                && exchange.hasPulledAll()
-                && records.renewals.advance());
+            || (failure == null && (records.format3.advance() || records.values.makeRoom()));
     long expiryUs = records.shelf.nextDueUs();
     if (nowUs >= Math.max(expiryUs, sweepUs)) {
       expiryUs = records.expire();
@@ -296,7 +298,6 @@ public final class Replica {
       nextUs = nowUs;
     }
     nextUs = Math.min(nextUs, reviewOverflow(nowUs));
-    nextUs = Math.min(nextUs, records.overwritten.sweep());
     records.successors.save(() ->
         Stream.concat(
             records.shelf.authors().stream(),

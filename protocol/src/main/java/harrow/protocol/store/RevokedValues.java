@@ -1,115 +1,110 @@
 package harrow.protocol.store;
 
 import harrow.crypto.Credential;
-import harrow.protocol.api.Payload;
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides what takes the place of a revoked device's values (X1). An honest value that was put
- * after the revocation stands again. An earlier one may have been rightly replaced before the
- * device was lost, so its key is cleared, and the clearing carries it.
+ * Signs the voidings that take the place of a revoked device's values (X13). That device may have
+ * rightly replaced an earlier value before it was lost, so none stands again unless its author knew
+ * of the revocation when it put it.
  */
 final class RevokedValues {
   /**
-   * The clearings for one revoked author weigh at most this fraction of a share. They are kept for
-   * good, so a thief that had invented keys would otherwise use up every honest member's room. Each
-   * further key gets only a note of its time, and is cleared if an older value ever comes.
+   * The voidings of keys that only one revoked author had written weigh at most this fraction of a
+   * share. They are kept for good, so a thief that had invented keys would otherwise use up every
+   * honest member's room. Each further key gets only a note, until an older value comes.
    */
   private static final int SHARE_DIVISOR = 4;
 
-  private static final Payload NOTHING = new Payload(new byte[0], true);
-
   private final Records records;
   private final Limits limits;
-  private final Map<Credential, Long> clearedBytes = new HashMap<>();
+  private final Map<Credential, Long> voidedBytes = new HashMap<>();
 
   RevokedValues(Records records, Limits limits) {
     this.records = records;
     this.limits = limits;
   }
 
-  /** What is to take a void value's place, unless a note will do. */
-  @Nullable Held clearingFor(Slot slot, Held held) {
-    Credential author = held.author();
-    records.savedClock.load();
+  /** The voidings that keep that value from standing, highest first. With no value, all do. */
+  static List<Held> voidingsOver(@Nullable Held value, Versions versions) {
+    long timeUs = value == null ? -1 : value.record().stamp().timeUs();
+    Set<String> devices = new HashSet<>();
+    List<Held> over = new ArrayList<>();
+    for (Held held : versions.all()) {
+      if (StandIn.voiding(held) instanceof StandIn word
+          && devices.add(word.device())
+          && (value == null || timeUs < word.standsFromUs())) {
+        over.add(held);
+      }
+    }
+    return over;
+  }
 
-    long timeUs = clearingTimeUs(held.record());
-    if (clearedBytes.getOrDefault(author, 0L) < limits.authorBytes() / SHARE_DIVISOR
-        || records.overwritten.own(slot) != null) {
-      Held clearing = clearing(held.record(), timeUs, author.name());
-      clearedBytes.merge(author, (long) clearing.record().weight(), Long::sum);
-      return clearing;
+  /**
+   * What is to take a void record's place, unless a note will do. It has the record's own time, so
+   * that it beats and loses to the same values. A time that no clock follows is lowered, which
+   * frees the key.
+   */
+  @Nullable Held voidingFor(Slot key, Held lost, Versions left) {
+    Credential author = lost.author();
+    records.savedClock.load();
+    records.clock.follow(lost.record().stamp().timeUs());
+    long timeUs = Math.min(lost.record().stamp().timeUs(), records.clock.nowUs());
+    if (left.top() != null
+        || voidedBytes.getOrDefault(author, 0L) < limits.authorBytes() / SHARE_DIVISOR) {
+      Held voiding = voiding(lost, author.name(), timeUs, timeUs);
+      voidedBytes.merge(author, (long) voiding.record().weight(), Long::sum);
+      return voiding;
     }
     records.shelf.putNote(
-        NoteKinds.FLOOR, slot.rest(), new Writer(32).id(timeUs).text(author.name()).toBytes());
+        NoteKinds.FLOOR, key.rest(), new Writer(32).id(timeUs).text(author.name()).toBytes());
     return null;
   }
 
-  /** The clearing for a key that has only a note, if that record is older than the note. */
-  @Nullable Held clearingOver(Slot slot, SignedRecord record) {
-    if (!(records.shelf.note(NoteKinds.FLOOR, slot.rest()) instanceof byte[] note)) {
+  /** The voiding for a key that has only a note, if that record is older than the note. */
+  @Nullable Held notedVoidingOver(Slot key, Held offered, Versions held) {
+    if (held.top() != null
+        || records.isRevoked()
+        || !(records.shelf.note(NoteKinds.FLOOR, key.rest()) instanceof byte[] note)) {
       return null;
     }
     Reader floor = new Reader(note);
     long floorUs = floor.id();
-    return record.stamp().timeUs() < floorUs
-        ? clearing(record, floorUs, floor.remaining() > 0 ? floor.text() : "?")
+    return offered.record().stamp().timeUs() < floorUs
+        ? voiding(offered, floor.remaining() > 0 ? floor.text() : "?", floorUs, floorUs)
         : null;
   }
 
-  /**
-   * It has the record's own time, so that it beats and loses to the same values. A time that no
-   * clock follows is lowered, which frees the key.
-   */
-  private long clearingTimeUs(SignedRecord record) {
-    records.clock.follow(record.stamp().timeUs());
-    return Math.min(record.stamp().timeUs(), records.clock.nowUs());
+  /** Later voidings, which let a value stand that this node put when it knew of the revocation. */
+  List<Held> correctionsOf(Versions versions) {
+    List<Held> corrections = new ArrayList<>();
+    for (Held value : versions.values()) {
+      if (!records.hasOwnKey(value.author()) || records.isRevoked()) {
+        continue;
+      }
+      long putUs = value.record().stamp().timeUs();
+      for (Held held : voidingsOver(value, versions)) {
+        long timeUs = held.record().stamp().timeUs();
+        if (StandIn.voiding(held) instanceof StandIn word
+            && records.revocations.knownSinceUs(word.device()) < putUs
+            && records.clock.canSucceed(timeUs)) {
+          corrections.add(voiding(value, word.device(), putUs, timeUs + 1));
+        }
+      }
+    }
+    return corrections;
   }
 
-  private Held clearing(SignedRecord record, long timeUs, String revoked) {
-    return records.sign(new StandIn(revoked, timeUs, 0).at(timeUs, nothingAt(record)));
-  }
-
-  private static Draft nothingAt(SignedRecord record) {
-    return new Draft(record.draft().key(), NOTHING, true, Draft.FOR_EVER);
-  }
-
-  /** What is to follow a record that has just been stored, if this node knows of a later value. */
-  @Nullable Content correctionOf(Slot slot, Held stored) {
-    long timeUs = stored.record().stamp().timeUs();
-    if (!(StandIn.of(stored) instanceof StandIn top)
-        || records.authors.revoked().isEmpty()
-        || !records.clock.canSucceed(timeUs)) {
-      return null;
-    }
-    long latestUs = Math.max(records.overwritten.latestUs(slot), top.putUs());
-    if (!(records.overwritten.own(slot) instanceof Held own) || StandIn.putUs(own) < latestUs) {
-      // The key stays empty until the author of that later value hears of this.
-      return top.putUs() != 0 && latestUs > top.putUs()
-          ? new StandIn(top.device(), top.voidUs(), latestUs)
-              .at(timeUs + 1, nothingAt(stored.record()))
-          : null;
-    }
-    long putUs = StandIn.putUs(own);
-    Draft was = own.record().draft();
-    boolean isBare =
-        stored.record().draft().clear()
-            && stored.record().draft().payload().bytes().length == 0
-            && (top.isRestored() || was.payload().bytes().length > 0);
-    if (putUs == top.putUs() && !isBare) {
-      return null;
-    }
-    boolean stands =
-        top.isRestored()
-            || putUs > top.voidUs()
-            // The clearing's author did not know that this device has outlasted its deputy.
-            || (putUs == top.voidUs() && top.device().equals(own.author().name()))
-            || records.revocations.knownSinceUs(top.device()) < putUs;
-    return (stands ? StandIn.restored(putUs) : new StandIn(top.device(), top.voidUs(), putUs))
-        .at(timeUs + 1, own.whatIsLeftAt(records.nowUs(), !stands));
+  private Held voiding(Held ofKey, String device, long standsFromUs, long timeUs) {
+    Draft nothing = Draft.clearing(ofKey.record().draft().key());
+    return records.sign(new StandIn(device, standsFromUs, 0).at(timeUs, nothing), Ancestry.NONE);
   }
 }
