@@ -212,7 +212,6 @@ The reports of the large runs are in [results/](results).
 - [B545](bugs/B545-starved-root.md): a starved root keeps its group behind
 - [B666](bugs/B666-node-stops-before-its-consumer.md): A busy consumer that outlives its node repeats what it handles meanwhile
 - [B700](bugs/B700-mqtt-client-that-does-not-wait.md): the bridge refuses a client that publishes and closes at once
-- [B734](bugs/B734-signed-again-loses-its-place.md): a message that is signed again loses its place and its receipts
 - [B748](bugs/B748-author-past-its-share.md): an author past twice its share overflows newcomers
 - [B780](bugs/B780-kept-message-leaves-a-device-out.md): a kept message leaves out a device that first joined on the other side
 - [B783](bugs/B783-one-members-word.md): in a view of two, a list is complete on one member's word (no fix exists)
@@ -261,6 +260,7 @@ Their pages were written while they were open.
 
 ### Fixed
 
+- [B734](bugs/B734-signed-again-loses-its-place.md): a message that is signed again loses its place and its receipts
 - [B995](bugs/B995-gap-comes-early.md): a gap said "expired" of messages that had not
 - [B1320](bugs/B1320-order-after-two-freezes.md): an author's order breaks in a merge after a freeze
 - [B1](bugs/B1-false-leave.md): a leave was confirmed, and a member then sealed under the leaver's key

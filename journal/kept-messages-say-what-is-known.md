@@ -12,3 +12,16 @@ Kept messages presented guesses as facts. A gap said "expired" of whatever was l
 | A new type in the library for the new reasons | It would break every exhaustive switch, and a program with a default would drop the gaps. `Expired` got a reason instead. |
 
 A wrong guess was that the word of an expiry always arrives. Two nodes that agree on the highest expired number had equal fingerprints, so a lower one that expired later was never passed on. The old guess had hidden that. A node that awaits such a word now differs from its neighbours on purpose.
+
+## Keyed messages
+
+| option | verdict |
+| --- | --- |
+| Move messages with the clock, and sign again what still loses | Deleted. It had a rule for each way in which a message might have left the disk, and changed ids. |
+| Name only the last message | A device that has missed one in between sees a conflict where there is none. |
+| One id for each line of replacements, and times within it | A restored disk with a slow clock forks the line, and its message loses silently. |
+| **Name the last in each of four feeds, with tombstones for the rest** | Chosen. It is a bounded version vector, and costs up to about 45 bytes of each keyed message. |
+
+An author that fetches a lost message still knows that this run's is the later, and says so by a tombstone. So a conflict lasts only if it was restarted in between.
+
+The price is the order across a lost disk: what it sends alone under a slow clock sorts before what it had lost. And if such a replacement has expired by the time that its restarted author meets the lost message, that one stands unmarked.

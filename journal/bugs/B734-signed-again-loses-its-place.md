@@ -1,13 +1,11 @@
 # B734: a message that was signed again lost its place and its receipts
 
-**How it showed.** An emptied store with a slow clock sent two messages alone. They were told in reverse, and the first had a new id.
+**How it showed.** An emptied store with a slow clock sent two messages alone. They were told in reverse, and the first had a new id. If the node had been restarted in between, the older of two keyed messages stood, and the newer was deleted.
 
-**Cause.** Only the one that had lost to a tombstone was signed again.
+**Cause.** Clocks decided which of two keyed messages was later, so the author had to sign again whatever a clock had misjudged. [Moving them with the clock](../emptied-authors.md) mended some cases.
 
-**Fix.** All of them [move with the clock](../emptied-authors.md), under their ids. They leave the disk only once every clock of the first view has been heard.
+**Fix.** [A keyed message names what it replaces](../kept-messages-say-what-is-known.md), and nothing is signed again.
 
-That is still open if all of those are slow too, which `OpenStoreBugsTest` shows. The node must then hand its messages over, since it cannot know that it has ever sent others. Their times are signed, and a holder never takes a number of a feed twice. So the replacement can stand only under a new id. The other choice is to lose it.
-
-**Test.** `EmptiedAuthorTest.aMessageThatIsSignedAgainKeepsItsPlace` and `aMessageThatIsSignedAgainKeepsItsReceipts`.
+**Test.** `EmptiedAuthorTest.aMessageKeepsItsIdIfItsAuthorFirstMeetsAnotherSlowClock` and `twoThatNobodyCanOrderBothStandUntilTheNext`.
 
 **Found by.** A tester of the fixes, a model.

@@ -132,6 +132,7 @@ final class Postponed {
   Optional<String> replacedBy(KeptMessage message) {
     return Optional.ofNullable(keyed.get(Slot.of(message)))
         .filter(old -> !old.id.equals(message.id()) && !old.sent.isAfter(message.sent()))
+        .filter(old -> !message.conflicts().contains(old.id))
         .map(Keyed::id);
   }
 

@@ -167,9 +167,8 @@ final class Follower {
     drop(message.id());
     if (message.key().isPresent()) {
       held.values().stream()
-          .filter(old -> old.place.order <= order)
           .map(Held::message)
-          .filter(old -> old.key().equals(message.key()) && old.from().equals(message.from()))
+          .filter(message::replaces)
           .toList()
           .forEach(replaced -> drop(replaced.id()));
     }
@@ -182,7 +181,7 @@ final class Follower {
     String next = moveTo(cursor);
     if (!ended && !told.contains(message.id())) {
       told.add(message.id());
-      var _ = replacements.isOutdated(message, order);
+      var _ = replacements.isOutdated(message);
       listener.accept(new KeptEvent.Arrived(message, next));
     }
     releaseLacking(message.from());
@@ -200,7 +199,7 @@ final class Follower {
     Optional<String> key = copy.message.key();
     if (key.isPresent()
         && heldOf(copy.place.author).tailMap(copy.place, false).values().stream()
-            .anyMatch(later -> later.message.proved() && later.message.key().equals(key))) {
+            .anyMatch(later -> later.message.proved() && later.message.replaces(copy.message))) {
       drop(copy.place.id);
     }
     doubted.replace(copy.place.id, true);
@@ -255,7 +254,7 @@ final class Follower {
       return;
     }
     drop(live.id());
-    if (replacements.isOutdated(live, copy.place.order)) {
+    if (replacements.isOutdated(live)) {
       return;
     }
     // An id that is not proved may be another member's way to silence the true message.

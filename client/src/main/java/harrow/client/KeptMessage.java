@@ -2,7 +2,9 @@ package harrow.client;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * A message that its sender asked to have kept.
@@ -14,6 +16,9 @@ import java.util.Optional;
  * @param received by this node's clock
  * @param late whether it came after its view
  * @param key that under which it replaces its author's earlier message, if any
+ * @param replaces the last with that key in each of its author's last other feeds
+ * @param conflicts others with that author and key that stand beside it, since their author had
+ *     lost its disk between them and nobody knows which is the later
  */
 public record KeptMessage(
     String group,
@@ -26,13 +31,68 @@ public record KeptMessage(
     Duration expiresIn,
     Optional<String> key,
     Optional<KeptFile> file,
-    Payload payload) {
+    Payload payload,
+    List<String> replaces,
+    List<String> conflicts) {
+  public KeptMessage(
+      String group,
+      String id,
+      String from,
+      boolean proved,
+      Instant sent,
+      Instant received,
+      boolean late,
+      Duration expiresIn,
+      Optional<String> key,
+      Optional<KeptFile> file,
+      Payload payload) {
+    this(
+        group, id, from, proved, sent, received, late, expiresIn, key, file, payload, List.of(),
+        List.of());
+  }
+
+  /** Returns whether it shows that one to be outdated. The node may know of more that are. */
+  public boolean replaces(KeptMessage other) {
+    return key.isPresent()
+        && key.equals(other.key)
+        && from.equals(other.from)
+        && !id.equals(other.id)
+        && covers(other.id);
+  }
+
+  /** Whether it is that message, or comes after it among those with its key. */
+  boolean covers(String otherId) {
+    KeptIds.Id other = KeptIds.Id.of(otherId);
+    return Stream.concat(Stream.of(id), replaces.stream())
+        .map(KeptIds.Id::of)
+        .anyMatch(last -> last.feed().equals(other.feed()) && last.number() >= other.number());
+  }
+
   /** Returns whether it is late, or has expired on its way. */
   public boolean mayBeStale() {
     return late || expiresIn.isZero();
   }
 
   KeptMessage expiringIn(Duration left) {
-    return new KeptMessage(group, id, from, proved, sent, received, late, left, key, file, payload);
+    return new KeptMessage(
+        group, id, from, proved, sent, received, late, left, key, file, payload, replaces,
+        conflicts);
+  }
+
+  KeptMessage withoutPayload() {
+    return new KeptMessage(
+        group,
+        id,
+        from,
+        proved,
+        sent,
+        received,
+        late,
+        expiresIn,
+        key,
+        file,
+        Payload.of(new byte[0]),
+        replaces,
+        conflicts);
   }
 }

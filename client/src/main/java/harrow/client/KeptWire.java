@@ -38,7 +38,9 @@ final class KeptWire {
         Duration.ofMillis(json.path("expires_ms").asLong()),
         Optional.ofNullable(json.get("key")).map(JsonNode::asText),
         Optional.ofNullable(json.get("file")).map(KeptWire::file),
-        Wire.payload(json));
+        Wire.payload(json),
+        Wire.texts(json, "replaces"),
+        Wire.texts(json, "conflicts"));
   }
 
   static Instant sent(JsonNode json) {

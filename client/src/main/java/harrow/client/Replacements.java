@@ -11,26 +11,25 @@ final class Replacements {
 
   private record Slot(String group, String author, String key) {}
 
-  private final SequencedMap<Slot, Long> latest = new LinkedHashMap<>();
+  /** They have no payloads. */
+  private final SequencedMap<Slot, KeptMessage> latest = new LinkedHashMap<>();
 
   /** Takes any event that is about to be told. */
   boolean isOutdated(JsonNode event) {
-    return event.has("key")
-        && event.has("order")
-        && isOutdated(KeptWire.message(event), KeptWire.order(event));
+    return event.has("key") && event.has("id") && isOutdated(KeptWire.message(event));
   }
 
   /** An unproved message may be forged, and so replaces nothing. */
-  boolean isOutdated(KeptMessage message, long order) {
+  boolean isOutdated(KeptMessage message) {
     if (message.key().isEmpty()) {
       return false;
     }
     Slot slot = new Slot(message.group(), message.from(), message.key().get());
-    if (order < latest.getOrDefault(slot, order)) {
+    if (latest.get(slot) instanceof KeptMessage last && last.replaces(message)) {
       return true;
     }
     if (message.proved()) {
-      latest.putLast(slot, order);
+      latest.putLast(slot, message.withoutPayload());
       if (latest.size() > MAX_KEYS) {
         latest.pollFirstEntry();
       }

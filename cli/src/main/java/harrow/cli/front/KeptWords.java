@@ -33,7 +33,10 @@ public final class KeptWords {
   /** Its key, its text and its file, on one line. */
   public static String body(KeptMessage message) {
     String key = message.key().map(name -> Words.plain(name) + " = ").orElse("");
-    return key + Words.payload(message.payload()) + file(message).map(" "::concat).orElse("");
+    return key
+        + Words.payload(message.payload())
+        + file(message).map(" "::concat).orElse("")
+        + conflict(message).map(words -> Ink.WARN.on(" (" + words + ")")).orElse("");
   }
 
   private static Optional<String> file(KeptMessage message) {
@@ -45,6 +48,14 @@ public final class KeptWords {
                     Words.plain(each.name()), size(each.bytes()), message.group(), message.id()));
   }
 
+  private static Optional<String> conflict(KeptMessage message) {
+    return message.conflicts().isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "conflicts with %s, and it is not known which is the later"
+                .formatted(String.join(", ", message.conflicts())));
+  }
+
   /** What a person must be told of a message whose bare payload goes to a program. */
   public static List<String> asides(KeptMessage message) {
     List<String> lines = new ArrayList<>();
@@ -53,6 +64,7 @@ public final class KeptWords {
       lines.add("%s: %s sent this at %s.".formatted(what, message.from(), time(message.sent())));
     }
     doubt(message).ifPresent(lines::add);
+    conflict(message).ifPresent(words -> lines.add("This " + words + "."));
     file(message).ifPresent(file -> lines.add("This is only the caption of " + file));
     return lines;
   }
@@ -162,6 +174,9 @@ public final class KeptWords {
             .put("received_ms", message.received().toEpochMilli())
             .put("expires_ms", message.expiresIn().toMillis());
     message.key().ifPresent(key -> json.put("key", key));
+    if (!message.conflicts().isEmpty()) {
+      json.putPOJO("conflicts", message.conflicts());
+    }
     message.file().ifPresent(file -> json.set("file", Json.of(file)));
     return Json.withPayload(json, message.payload());
   }

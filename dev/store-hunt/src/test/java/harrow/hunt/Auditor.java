@@ -19,6 +19,7 @@ final class Auditor extends Client {
 
   private final long askedUs;
   private final Set<String> listed = new LinkedHashSet<>();
+  private final Set<String> inConflict = new LinkedHashSet<>();
   private final Map<String, Download> downloads = new HashMap<>();
 
   private Auditor(Machine machine) {
@@ -38,12 +39,15 @@ final class Auditor extends Client {
       case KeptNotice.Told(PostReader.Message message) -> {
         String label = labelOf(message.post().body().payload());
         listed.add(label);
+        if (!message.conflicts().isEmpty()) {
+          inConflict.add(label);
+        }
         if (message.post().body().file() != null) {
           downloads.put(label, new Download(message.id(), new ByteArrayOutputStream()));
           askSoon(new KeptRequest.Download(GROUP, label, message.id(), 0));
         }
       }
-      case KeptNotice.End _ -> note(new Fact.Listed(askedUs, listed));
+      case KeptNotice.End _ -> note(new Fact.Listed(askedUs, listed, inConflict));
       case KeptNotice.Downloaded(PostReader.Slice slice) -> take(ref, slice);
       default -> {}
     }

@@ -81,7 +81,7 @@ sealed interface Fact {
   record Receipts(String label, List<String> stored, List<String> waiting) implements Fact {}
 
   /** The answer to a {@code log} that was asked at that time. */
-  record Listed(long askedUs, Set<String> labels) implements Fact {}
+  record Listed(long askedUs, Set<String> labels, Set<String> inConflict) implements Fact {}
 
   record Downloaded(long askedUs, String label, boolean whole) implements Fact {}
 

@@ -45,7 +45,9 @@ record HolderJudge(History history, Messages messages, List<Finding> findings) {
   private void judgeHeld(Message message, Entry<Fact.Listed> listing) {
     String device = listing.device();
     if (listing.fact().labels().contains(message.label())) {
-      if (message.replacements().stream().anyMatch(it -> it.wasWith(device, listing, listing))) {
+      if (message.replacements().stream()
+          .anyMatch(
+              it -> it.wasWith(device, listing, listing) && !isConflict(message, it, listing))) {
         findings.add(NOT_REPLACED.of("%s still holds %s", device, message));
       }
       if (message.asked.fact().file()
@@ -61,6 +63,12 @@ record HolderJudge(History history, Messages messages, List<Finding> findings) {
               .anyMatch(it -> history.lasts(it, listing));
       findings.add((had ? VANISHED : NO_MESSAGE).of("%s does not list %s", device, message));
     }
+  }
+
+  /** Both stand, and are marked so, if their author had lost the earlier when it sent the later. */
+  private boolean isConflict(Message earlier, Message later, Entry<Fact.Listed> listing) {
+    return !history.lasts(earlier.asked, later.saved == null ? listing : later.saved)
+        && listing.fact().inConflict().contains(earlier.label());
   }
 
   private boolean hasFile(String device, Message message) {

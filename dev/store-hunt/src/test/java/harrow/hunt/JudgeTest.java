@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each rule finds a history that breaks it, and passes the nearest that does not. */
 class JudgeTest {
@@ -284,6 +285,18 @@ class JudgeTest {
     expect(Rule.FALSE_GAP);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aConflictTakesALostDiskBetweenTheTwo(boolean isLost) {
+    keep("m1", LONG_S, "key");
+    machine("ana", isLost ? Change.DATA_LOST : Change.CLOCK_UPSET, Change.STARTED);
+    keep("m2", LONG_S, "key");
+    machine("ana", Change.KILLED, Change.STARTED);
+    at("bo", told(CONSUMER, "m2"), told(FOLLOWER, "m2"));
+    at("bo", new Fact.Listed(nowUs, Set.of("m1", "m2"), Set.of("m1", "m2")));
+    expect(isLost ? new Rule[0] : new Rule[] {Rule.NOT_REPLACED});
+  }
+
   @Test
   void aKeyedMessageReplacesTheLast() {
     keep("m1", LONG_S, "key");
@@ -515,7 +528,7 @@ class JudgeTest {
   }
 
   private Fact listed(String... labels) {
-    return new Fact.Listed(nowUs, Set.of(labels));
+    return new Fact.Listed(nowUs, Set.of(labels), Set.of());
   }
 
   /** All of a device's facts are on one connection. */

@@ -27,7 +27,7 @@ final class Inbox extends PageFeed<PostReader.Page<Cursor>> {
   /** Overflow forgets the oldest, whose acknowledgement is then taken for the true message's. */
   private static final int MAX_UNCHECKED = 16 << 10;
 
-  /** Beyond it, a client knows a replaced message only by its order. */
+  /** Beyond it, a client knows a replaced message only by its id. */
   private static final int MAX_REPLACEMENTS = 256;
 
   private final Session session;
@@ -52,8 +52,10 @@ final class Inbox extends PageFeed<PostReader.Page<Cursor>> {
 
   private Had beforeGap = new Had();
 
-  /** By author and key, the time of what has come live while a page was being read. */
-  private final Map<List<String>, Long> replacements = new HashMap<>();
+  private record Live(long nonce, Post post) {}
+
+  /** By author and key, the latest that has come live while a page was being read. */
+  private final Map<List<String>, Live> replacements = new HashMap<>();
 
   private List<Had.Run> unsavedAtFirst = List.of();
   private boolean isReading;
@@ -72,7 +74,10 @@ final class Inbox extends PageFeed<PostReader.Page<Cursor>> {
 
   void onLive(MessageId id, Post post) {
     if (isReading && !post.body().key().isEmpty() && replacements.size() < MAX_REPLACEMENTS) {
-      replacements.merge(List.of(id.author(), post.body().key()), post.timeUs(), Math::max);
+      replacements.merge(
+          List.of(id.author(), post.body().key()),
+          new Live(id.nonce(), post),
+          (was, next) -> was.post.timeUs() > post.timeUs() ? was : next);
     }
     told.add(id);
     awaitAcknowledgement(id);
@@ -202,8 +207,8 @@ final class Inbox extends PageFeed<PostReader.Page<Cursor>> {
 
   private boolean isReplaced(PostReader.Message message) {
     Post post = message.post();
-    return replacements.getOrDefault(List.of(message.id().author(), post.body().key()), 0L)
-        > post.timeUs();
+    return replacements.get(List.of(message.id().author(), post.body().key())) instanceof Live live
+        && live.post.replaces(live.nonce, post, message.id().nonce());
   }
 
   /** Beyond the budget it goes on as if its client had reconnected, which can only repeat. */

@@ -9,6 +9,7 @@ import harrow.protocol.api.Event;
 import harrow.protocol.kept.Attachment;
 import harrow.protocol.kept.Body;
 import harrow.protocol.kept.Cursor;
+import harrow.protocol.kept.Lineage;
 import harrow.protocol.kept.LivePost;
 import harrow.protocol.kept.MessageId;
 import harrow.protocol.kept.Post;
@@ -105,6 +106,9 @@ final class KeptWriter {
     json.writeBooleanField("late", message.late());
     json.writeNumberField("received_ms", message.receivedUs() / MS);
     cursor(json, message.cursor());
+    if (!message.conflicts().isEmpty()) {
+      strings(json, "conflicts", message.conflicts().stream().map(MessageId::text).toList());
+    }
     post(json, message.id(), message.post(), message.leftUs(), clockMs, json::writeFieldName);
   }
 
@@ -127,6 +131,14 @@ final class KeptWriter {
     if (!body.key().isEmpty()) {
       names.write("key");
       json.writeString(body.key());
+    }
+    if (post.lineage() instanceof Lineage lineage && !lineage.replaces().isEmpty()) {
+      names.write("replaces");
+      json.writeStartArray();
+      for (Lineage.Ref ref : lineage.replaces()) {
+        json.writeString(ref.of(id.author()).text());
+      }
+      json.writeEndArray();
     }
     if (body.file() instanceof Attachment file) {
       names.write("file");

@@ -4,7 +4,6 @@ import static harrow.protocol.station.Agenda.NEVER;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import harrow.crypto.Credential;
-import harrow.protocol.store.FileOrigin;
 import harrow.protocol.store.GroupStorage;
 import harrow.protocol.store.Held;
 import harrow.protocol.store.Item;
@@ -15,9 +14,6 @@ import harrow.protocol.store.RecordKind;
 import harrow.protocol.store.SignedRecord;
 import harrow.protocol.store.Slot;
 import harrow.protocol.wire.Reader;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.attribute.FileTime;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -26,7 +22,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -402,23 +397,6 @@ final class SqliteGroup implements GroupStorage {
   @Override
   public long boot() {
     return database.boot().isEmpty() ? 0 : sealer.idOf("boot", database.boot().getBytes(UTF_8));
-  }
-
-  @Override
-  public FileOrigin origin() {
-    try {
-      Map<String, Object> facts =
-          Files.readAttributes(database.file(), "unix:ino,creationTime,lastModifiedTime");
-      // Where there is no time of birth, Java gives that of the last change.
-      long bornUs =
-          facts.get("creationTime") instanceof FileTime born
-                  && !born.equals(facts.get("lastModifiedTime"))
-              ? born.to(TimeUnit.MICROSECONDS)
-              : 0;
-      return new FileOrigin(facts.get("ino") instanceof Long inode ? inode : 0, bornUs, 0);
-    } catch (IOException _) {
-      return FileOrigin.UNKNOWN;
-    }
   }
 
   @Override

@@ -190,10 +190,10 @@ final class SqlitePosts implements PostStorage {
   }
 
   @Override
-  public @Nullable Row withKey(String author, String key) {
+  public List<Row> withKey(String author, String key) {
     List<Row> found = new ArrayList<>(1);
     scan("posts_by_key WHERE key = ? AND grp = ?", found::add, idOf(author, key), group);
-    return found.isEmpty() ? null : found.getFirst();
+    return found;
   }
 
   @Override

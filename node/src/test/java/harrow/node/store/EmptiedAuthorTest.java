@@ -11,6 +11,7 @@ import harrow.protocol.api.Payload;
 import harrow.protocol.api.Priority;
 import harrow.protocol.kept.Body;
 import harrow.protocol.kept.MessageId;
+import harrow.protocol.store.PostReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
@@ -42,14 +43,14 @@ class EmptiedAuthorTest extends KeptCamp {
   }
 
   @Test
-  void aMessageThatIsSignedAgainKeepsItsPlace() throws IOException {
+  void aMessageUnderAnOldTombstoneKeepsItsPlace() throws IOException {
     var _ = sendUnderAnOldTombstone();
     assertThat(held(bo)).as("both have come").containsExactlyInAnyOrder("new", "next");
     assertThat(held(bo)).as("the author's order").containsExactly("new", "next");
   }
 
   @Test
-  void aMessageThatIsSignedAgainKeepsItsReceipts() throws IOException {
+  void aMessageUnderAnOldTombstoneKeepsItsReceipts() throws IOException {
     MessageId id = sendUnderAnOldTombstone();
     assertThatCode(() -> tally(ana, id))
         .as("the id that its sender was given")
@@ -58,7 +59,7 @@ class EmptiedAuthorTest extends KeptCamp {
 
   @ParameterizedTest
   @ValueSource(ints = {3, HOUR_S})
-  void aReplacementStandsThroughASlowClockAndAReboot(int keepS) throws IOException {
+  void aReplacementStandsThroughASlowClock(int keepS) throws IOException {
     deliver(ana, send(ana, "go", HOUR_S, "order"), bo);
     deliver(ana, send(ana, "first"), bo);
     camp.runFor(SECOND);
@@ -66,13 +67,10 @@ class EmptiedAuthorTest extends KeptCamp {
     send(ana, "cancel", keepS, "order");
     send(ana, "second");
     camp.settle();
-    ana.reboot();
-    meet(List.of(ana, bo, cy), List.of());
     camp.link(bo, ana, cy);
     camp.settle();
-    assertThat(List.of(held(ana), held(bo), told(cy)))
-        .allSatisfy(
-            words -> assertThat(words).doesNotContain("go").containsSubsequence("first", "second"));
+    assertThat(List.of(held(ana), held(bo)))
+        .allSatisfy(words -> assertThat(words).doesNotContain("go").contains("first", "second"));
   }
 
   private MessageId sendUnderAnOldTombstone() throws IOException {
@@ -208,5 +206,47 @@ class EmptiedAuthorTest extends KeptCamp {
     camp.settle();
 
     assertThat(held(bo)).containsExactly("cancel");
+  }
+
+  @Test
+  void aMessageKeepsItsIdIfItsAuthorFirstMeetsAnotherSlowClock() throws IOException {
+    deliver(ana, send(ana, "old", HOUR_S, "position"), bo);
+    cy.wallErrorUs = -600 * SECOND;
+    cy.reboot();
+    empty(ana, cy.wallErrorUs);
+    camp.settle();
+    var id = send(ana, "new", HOUR_S, "position").id("ana");
+    camp.link(ana, cy);
+    camp.settle();
+    camp.link(ana, bo);
+    camp.settle();
+    assertThatCode(() -> tally(ana, id))
+        .as("the id that its sender was given")
+        .doesNotThrowAnyException();
+    assertThat(List.of(held(ana), held(bo), held(cy))).containsOnly(List.of("new"));
+  }
+
+  /**
+   * Its disk is the same as if it had been restored from a backup that was older than the other.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {-600, 600})
+  void twoThatNobodyCanOrderBothStandUntilTheNext(int clockErrorS) throws IOException {
+    MessageId old = send(ana, "old", HOUR_S, "position").id("ana");
+    camp.link(ana, bo);
+    camp.settle();
+    empty(ana, clockErrorS * SECOND);
+    MessageId later = send(ana, "new", HOUR_S, "position").id("ana");
+    ana.reboot();
+    meet(List.of(ana, bo, cy), List.of());
+    camp.link(cy, ana, bo);
+    camp.settle();
+    assertThat(after(cy, null).entries())
+        .map(entry -> ((PostReader.Message) entry).conflicts())
+        .containsExactlyInAnyOrder(List.of(old), List.of(later));
+
+    send(ana, "next", HOUR_S, "position");
+    camp.settle();
+    assertThat(List.of(held(ana), held(bo), held(cy))).containsOnly(List.of("next"));
   }
 }

@@ -117,6 +117,8 @@ class KeyedTest extends KeptCamp {
     send(ana, "new", HOUR_S, KEY);
     camp.link(ana, bo, cy);
     camp.settle();
+    // The expired one had waited for its turn, and stays for a while to be read.
+    skip(10);
 
     assertThat(List.of(held(ana), held(bo))).containsOnly(List.of("new"));
   }
@@ -220,5 +222,22 @@ class KeyedTest extends KeptCamp {
     camp.link(ana, bo);
     camp.settle();
     assertThat(held(bo)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4, 5, 9})
+  void aDeviceThatMissedManyRunsFindsNoConflict(int runs) {
+    deliver(ana, send(ana, "old", HOUR_S, KEY), bo);
+    for (int run = 1; run <= runs; run++) {
+      ana.reboot();
+      meet(List.of(ana, bo, cy), List.of());
+      send(ana, "run " + run, HOUR_S, KEY);
+    }
+    camp.link(ana, cy);
+    camp.settle();
+    ana.kill();
+    camp.link(cy, bo);
+    camp.settle();
+    assertThat(held(bo)).containsExactly("run " + runs);
   }
 }

@@ -1,12 +1,9 @@
 package harrow.node.store;
 
-import static harrow.protocol.station.Agenda.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import harrow.protocol.store.PostReader;
 import harrow.testing.OpenBug;
-import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -48,23 +45,5 @@ class OpenStoreBugsTest extends KeptCamp {
         .map(node -> ((PostReader.Message) after(node, null).entries().getLast()).leftUs())
         .as("the time left")
         .containsOnly(0L);
-  }
-
-  @Test
-  @OpenBug(id = "B734", failsWith = "the id that its sender was given")
-  void aMessageKeepsItsIdIfItsAuthorFirstMeetsAnotherSlowClock() throws IOException {
-    deliver(ana, send(ana, "old", HOUR_S, "position"), bo);
-    cy.wallErrorUs = -600 * SECOND;
-    cy.reboot();
-    empty(ana, cy.wallErrorUs);
-    camp.settle();
-    var id = send(ana, "new", HOUR_S, "position").id("ana");
-    camp.link(ana, cy);
-    camp.settle();
-    camp.link(ana, bo);
-    camp.settle();
-    assertThatCode(() -> tally(ana, id))
-        .as("the id that its sender was given")
-        .doesNotThrowAnyException();
   }
 }

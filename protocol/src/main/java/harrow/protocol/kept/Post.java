@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param previousUs that of the author's last message in any feed, or 0. It equals the time if the
  *     author had yet to learn whether its disk lacked a later one.
  * @param sentUs the author's wall clock
- * @param lineage null if it names no other message, or is older than the store's format 4
+ * @param lineage null if it has no key and names no other, or is of the store's format 3
  * @param signature empty if this copy was proved by a later message of the feed
  */
 public record Post(
@@ -63,9 +63,20 @@ public record Post(
         seq, timeUs, previousUs, sentUs, body, lineage, link, author.sign(LABEL, hash(feed)));
   }
 
-  /** An unsigned copy with another place in its author's order. */
-  public Post at(long itsTimeUs, long itsPreviousUs, Digest itsLink) {
-    return new Post(seq, itsTimeUs, itsPreviousUs, sentUs, body, lineage, itsLink, new byte[0]);
+  /**
+   * Whether it replaces that message, which has its author and its key. One of the store's format 3
+   * names none, and falls to any later time.
+   */
+  public boolean replaces(long nonce, Post other, long itsNonce) {
+    if (nonce == itsNonce) {
+      return seq > other.seq;
+    }
+    if (other.lineage == null) {
+      return timeUs > other.timeUs;
+    }
+    return lineage != null
+        && lineage.replaces().stream()
+            .anyMatch(ref -> ref.nonce() == itsNonce && ref.seq() >= other.seq);
   }
 
   public boolean isSigned() {

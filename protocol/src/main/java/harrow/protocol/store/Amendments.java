@@ -190,9 +190,7 @@ final class Amendments {
 
   private boolean amend(Feed feed) {
     boolean knowsAges =
-        !feed.isReissue
-            && (feed.isOfThisRun
-                || (feed.extent.boot != 0 && feed.extent.boot == records.shelf.boot()));
+        feed.isOfThisRun || (feed.extent.boot != 0 && feed.extent.boot == records.shelf.boot());
     // A device that was issued again may hold feeds of a key that it no longer has.
     if (!knowsAges || !records.hasOwnKey(feed.author)) {
       return false;

@@ -188,15 +188,6 @@ final class AuthorOrder {
     return arrivals.next(unread);
   }
 
-  /** See {@link Provisional}. */
-  void onMoved(Feed feed, long leapUs) {
-    if (feed.releasedUs > 0) {
-      feed.releasedUs += leapUs;
-      releasedUs.merge(self, feed.releasedUs, Math::max);
-    }
-    stirred.add(self);
-  }
-
   /** Whether the last offer to outsiders had all that this node has or awaits of that author. */
   boolean isSettled(String author) {
     return !(waits.get(author) instanceof Wait wait && !wait.awaitsReader)

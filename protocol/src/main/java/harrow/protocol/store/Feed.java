@@ -102,17 +102,10 @@ final class Feed {
   /** Whether this run has written the second copy of its header. */
   boolean isHeaderCopied;
 
-  /** Whether this run is its author, and whether it only says earlier messages again. */
+  /** Whether this run is its author. */
   boolean isOfThisRun;
 
-  boolean isReissue;
-
-  /** See {@link Provisional}. Once it has moved, it takes no more messages. */
-  boolean isProvisional;
-
-  boolean isClosed;
-
-  /** Whether it was provisional at any time in this run. */
+  /** Whether its author began it before it had met anybody, and so may have lacked earlier ones. */
   boolean beganAlone;
 
   /**
@@ -148,11 +141,6 @@ final class Feed {
   long position() {
     return (isFile() ? Feeds.FILES : Feeds.MESSAGES).from()
         + (id.high() >>> (Long.SIZE - RecordKind.POSITION_BITS));
-  }
-
-  /** Only a message of this very run is sure to be later than whatever its author's disk lacks. */
-  boolean mayBeReissued() {
-    return isOfThisRun && !isReissue && header.kind() == FeedHeader.Kind.KEYED;
   }
 
   /** Returns whether it was in flight. */
@@ -285,7 +273,7 @@ final class Feed {
         .flag(draft)
         .number(isRecounted ? RECOUNTED : 1);
     extent.write(out, epochUs);
-    out.flag(isProvisional).id(0).flag(mayFollowLost).number(lostFileArrival);
+    out.flag(beganAlone).id(0).flag(mayFollowLost).number(lostFileArrival);
     replaced.write(out);
     gone.write(out);
     gaps.write(out, epochUs);
@@ -294,23 +282,19 @@ final class Feed {
 
   /** What holds for this run alone, and so is on the disk only while the feed is paged out. */
   byte[] encodeRunState() {
-    Writer out = new Writer(32).flag(isOfThisRun).flag(isReissue).flag(isHeaderCopied);
+    Writer out = new Writer(32).flag(isOfThisRun).flag(isHeaderCopied);
     out.flag(isOfFormat2).flag(mayBeStale).flag(mayLackHolders).number(withheldSeq);
-    out.flag(isClosed).flag(beganAlone);
     doubted.stream().sorted().forEach(out::text);
     return out.toBytes();
   }
 
   void readRunState(Reader in) {
     isOfThisRun = in.flag();
-    isReissue = in.flag();
     isHeaderCopied = in.flag();
     isOfFormat2 = in.flag();
     mayBeStale = in.flag();
     mayLackHolders = in.flag();
     withheldSeq = in.number();
-    isClosed = in.flag();
-    beganAlone = in.flag();
     while (in.remaining() > 0) {
       doubted.add(in.text());
     }
@@ -337,11 +321,10 @@ final class Feed {
     feed.extent.read(in, epochUs);
 
     if (in.remaining() > 0) {
-      feed.isProvisional = in.flag();
+      feed.beganAlone = in.flag();
       // An earlier build kept its guess of the time switched off here.
       var _ = in.id();
       feed.mayFollowLost = in.flag();
-      feed.beganAlone = feed.isProvisional;
       feed.lostFileArrival = in.number();
     }
     feed.replaced.read(in);

@@ -92,7 +92,6 @@ final class FeedIntake {
       return Effect.NONE;
     }
     moveTo(query, feed);
-    posts.provisional.onKnown(feed);
     long before = feed.fingerprint(true);
     boolean wasDormant = feed.isDormant(nowUs);
     if (wasDormant) {

@@ -63,7 +63,6 @@ final class FeedReply {
     }
     for (Feed feed : posts.feeds.in(query.range())) {
       if (posts.feeds.isOffered(feed, nowUs)
-          && !(feed.isProvisional && posts.provisional.areBehind())
           && (query.takesVoid() || !posts.feeds.isVoid(feed))
           && (reply.isFull() || !answer(feed, held.get(feed.id)))) {
         return false;
@@ -74,7 +73,6 @@ final class FeedReply {
 
   private boolean answer(Feed feed, @Nullable Holding theirs) {
     long firstSeq = posts.feeds.entitlement.firstAdmitted(feed, asker);
-    posts.provisional.onKnown(feed);
     boolean entitled = firstSeq != Entitlement.NONE;
     Spans lacking =
         feed.count > 0 && posts.feeds.mayGive(feed, asker) ? feed.had.copy() : new Spans();

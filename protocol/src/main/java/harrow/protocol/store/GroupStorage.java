@@ -77,11 +77,6 @@ public interface GroupStorage {
   /** The machine's uptime when {@link Storage#nowUs} was 0. */
   long startedUs();
 
-  /** Tells the file that holds the store from any copy of it. */
-  default FileOrigin origin() {
-    return FileOrigin.UNKNOWN;
-  }
-
   /** The ids of the notes of one kind. A note is private to this node, and is never exchanged. */
   List<Long> notes(int kind);
 

@@ -31,7 +31,7 @@ record Holding(Digest feed, Spans unwanted, long expiredSeq, boolean dormant) {
         feed.id,
         unwanted,
         feed.expiredSeq,
-        feed.isDormant(nowUs) || feed.isProvisional || feed.mayBeStale || feed.awaitsWord());
+        feed.isDormant(nowUs) || feed.mayBeStale || feed.awaitsWord());
   }
 
   /** Where the next window begins, or 0 if this is the last. */

@@ -244,11 +244,6 @@ public final class Kept {
       exchange.onDamage();
       return nowUs;
     }
-    if (recovery.settleProvisional()) {
-      exchange.partners().forEach(Partner::offerAgain);
-      reach.onMissed();
-      return nowUs;
-    }
     if (reach.takeRefetch()) {
       outsiders.fetchAgain();
 
@@ -262,7 +257,6 @@ public final class Kept {
 
     long nextUs = Math.min(reach.dueUs(), polls.advance(posts.feeds));
     nextUs = Math.min(nextUs, outsiders.advance());
-    posts.provisional.saveSettled();
     recovery.advance();
     if (posts.feeds.isEmpty()) {
       return nextUs;
@@ -281,9 +275,6 @@ public final class Kept {
   /** Writes what is only in memory so far. It runs before every commit. */
   void save() {
     if (loaded != null) {
-      if (loaded.writer.reissue(loaded.posts.takeOutdone())) {
-        exchange.announce();
-      }
       live.beforeCommit();
       loaded.posts.parity.save();
       loaded.posts.order.overtaken.save();

@@ -5,42 +5,52 @@ import static harrow.protocol.station.Agenda.SECOND;
 import harrow.crypto.Credential;
 import harrow.protocol.api.Payload;
 import harrow.protocol.kept.FeedHeader;
+import harrow.protocol.kept.Lineage;
+import harrow.protocol.kept.Lineage.Ref;
+import harrow.protocol.kept.MessageId;
 import harrow.protocol.kept.Post;
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
+import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.function.LongBinaryOperator;
-import java.util.function.LongPredicate;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which of an author's kept messages with one key stands (H1).
+ * Decides which of an author's kept messages with one key stand (H1). One falls only to a message
+ * or a tombstone that names it, so no clock decides, and two that are unrelated both stand.
  *
- * <p>A replacement may expire before what it has replaced. Its author then also signs a tombstone,
- * which lasts for as long as that. It has the form of a claim without a claimant, so that every
- * build carries it and none shows it.
+ * <p>A tombstone has the form of a claim without a claimant, so that it is carried and never shown.
  */
 final class Keys {
   /** Each hour, those beyond this are forgotten, the oldest first. */
   private static final int MAX_EXPIRED = 16 << 10;
 
+  /** This node's last message with a key, once that has expired, and all that it stood for. */
+  private record Expired(long feed, List<Ref> names) {}
+
   private final Records records;
+  private final Feeds feeds;
   private boolean hasNews;
 
-  Keys(Records records) {
+  Keys(Records records, Feeds feeds) {
     this.records = records;
+    this.feeds = feeds;
   }
 
   static String of(Feed feed, Post post) {
     return feed.header.kind() == FeedHeader.Kind.KEYED ? post.body().key() : "";
   }
 
-  /** A device that has taken over a name beats its predecessor, whatever times that one signs. */
-  static boolean beats(Credential author, Post post, HeldPost other) {
-    int succession = succession(author, other.feed().author);
-    return succession == 0 ? post.timeUs() > other.post().timeUs() : succession > 0;
+  /** A device that has taken over a name replaces all of its predecessor's. */
+  static boolean replaces(Feed feed, Post post, Feed itsFeed, Post other) {
+    int succession = succession(feed.author, itsFeed.author);
+    return succession == 0
+        ? post.replaces(feed.header.nonce(), other, itsFeed.header.nonce())
+        : succession > 0;
   }
 
   /**
@@ -54,37 +64,118 @@ final class Keys {
     return content.kind() == RecordKind.CLAIM && content.claimant().isEmpty();
   }
 
-  /** Whether a tombstone shows that it has been replaced. */
-  boolean isBuried(Feed feed, Post post) {
-    return !of(feed, post).isEmpty()
-        && namesOf(feed.author, post)
-            .anyMatch(name ->
-                tombstone(feed.author, name) instanceof Held tombstone
-                    && (succession(tombstone.author(), feed.author) > 0
-                        || tombstone.record().stamp().timeUs() > post.timeUs()));
-  }
-
-  /** Notes this node's own message, which may have replaced one that its disk has lost. */
-  void onExpired(Feed feed, Post post) {
-    putExpired(idOf(feed.author, 0, post), feed.key(), post.timeUs());
-  }
-
-  private void putExpired(long id, long feed, long timeUs) {
-    records.shelf.putNote(NoteKinds.EXPIRED_KEY, id, new Writer(16).id(timeUs).id(feed).toBytes());
-  }
-
-  /** See {@link Provisional}. */
-  void onMoved(List<Feed> feeds, long leapUs) {
-    for (long id : records.shelf.notes(NoteKinds.EXPIRED_KEY)) {
-      if (records.shelf.note(NoteKinds.EXPIRED_KEY, id) instanceof byte[] note) {
-        Reader in = new Reader(note);
-        long timeUs = in.id();
-        long feed = in.id();
-        if (feeds.stream().anyMatch(each -> each.key() == feed)) {
-          putExpired(id, feed, timeUs + leapUs);
-        }
+  /** The messages of that author with that key which have rows, buried or not. */
+  List<HeldPost> held(String author, String key) {
+    List<HeldPost> held = new ArrayList<>(1);
+    for (PostStorage.Row row : records.shelf.posts().withKey(author, key)) {
+      if (feeds.find(row.feed()) instanceof Feed feed) {
+        held.add(HeldPost.of(feed, row));
       }
     }
+    return held;
+  }
+
+  /** The others with its key that stand beside it. */
+  List<MessageId> conflictsOf(Feed feed, Post post) {
+    return of(feed, post).isEmpty()
+        ? List.of()
+        : held(feed.author.name(), post.body().key()).stream()
+            .filter(other -> !other.feed().equals(feed) && other.leftUs(records.nowUs()) > 0)
+            .filter(other -> !isBuried(other.feed(), other.post()))
+            .map(other -> other.feed().idOf(other.post().seq()))
+            .toList();
+  }
+
+  /**
+   * Returns what this node's next message in that feed is to name. It signs tombstones for what
+   * there is no room to name, and for what would outlast that message.
+   */
+  List<Ref> replace(Feed feed, String key, long untilUs) {
+    Map<Long, Ref> names = new LinkedHashMap<>();
+    List<HeldPost> held = held(feed.author.name(), key);
+    for (HeldPost each : held) {
+      namesOf(each.feed(), each.post()).forEach(ref -> names.merge(ref.nonce(), ref, Keys::later));
+      if (each.row().dueUs() > untilUs) {
+        bury(each.feed(), each.post(), each.row().dueUs());
+      }
+    }
+    if (expired(key) instanceof Expired last) {
+      last.names.forEach(ref -> names.merge(ref.nonce(), ref, Keys::later));
+    }
+    names.remove(feed.header.nonce());
+    List<Ref> all = List.copyOf(names.values());
+    int named = Math.min(all.size(), Lineage.MAX_REPLACED);
+    for (Ref ref : all.subList(named, all.size())) {
+      held.stream()
+          .filter(each -> mayBeHeld(ref, each.post().body().keepS()))
+          .forEach(each -> bury(ref, key, each.row().dueUs()));
+    }
+    return all.subList(0, named);
+  }
+
+  private static Ref later(Ref one, Ref other) {
+    return one.seq() >= other.seq() ? one : other;
+  }
+
+  /** A wrong answer only leaves a conflict at a device that has been away since. */
+  private boolean mayBeHeld(Ref ref, int keepS) {
+    return feeds.find(ref.of(records.self().name())) instanceof Feed its
+        && (its.count > 0 || records.nowUs() < its.extent.lastSentUs + keepS * SECOND);
+  }
+
+  /** The message itself, and those that it has replaced. */
+  private static List<Ref> namesOf(Feed feed, Post post) {
+    return post.lineage() instanceof Lineage lineage
+        ? Stream.concat(
+                Stream.of(new Ref(feed.header.nonce(), post.seq())), lineage.replaces().stream())
+            .toList()
+        : List.of();
+  }
+
+  /**
+   * This node has fetched a message of its own, which lasts until then. What it has sent in this
+   * very run is later than anything that its disk had lost, and it says so by a tombstone.
+   */
+  void onFetchedOwn(Feed feed, Post lost, long untilUs) {
+    String key = lost.body().key();
+    boolean isReplaced =
+        expired(key) instanceof Expired last
+            && ((feeds.find(last.feed) instanceof Feed its && its.isOfThisRun && !feed.isOfThisRun)
+                || last.names.stream()
+                    .anyMatch(
+                        ref -> ref.nonce() == feed.header.nonce() && ref.seq() >= lost.seq()));
+    for (HeldPost held : held(feed.author.name(), key)) {
+      isReplaced |=
+          replaces(held.feed(), held.post(), feed, lost)
+              ? held.row().dueUs() < untilUs
+              : held.feed().isOfThisRun
+                  && (!feed.isOfThisRun || held.post().timeUs() > lost.timeUs());
+    }
+    if (isReplaced && !isBuried(feed, lost)) {
+      bury(feed, lost, untilUs);
+    }
+  }
+
+  /** Notes this node's own message, which its next with that key must name. */
+  void onExpired(Feed feed, Post post) {
+    Writer out = new Writer(64).id(post.timeUs()).id(feed.key());
+    namesOf(feed, post).forEach(ref -> ref.write(out));
+    records.shelf.putNote(
+        NoteKinds.EXPIRED_KEY, idOf(feed.author.name(), "0", post.body().key()), out.toBytes());
+  }
+
+  private @Nullable Expired expired(String key) {
+    if (!(records.shelf.note(NoteKinds.EXPIRED_KEY, idOf(records.self().name(), "0", key))
+        instanceof byte[] note)) {
+      return null;
+    }
+    Reader in = new Reader(note);
+    var _ = in.id();
+    Expired last = new Expired(in.id(), new ArrayList<>());
+    while (in.remaining() > 0) {
+      last.names.add(Ref.read(in));
+    }
+    return last;
   }
 
   void forgetOldest() {
@@ -93,41 +184,45 @@ final class Keys {
         .forEach(id -> records.shelf.removeNote(NoteKinds.EXPIRED_KEY, id));
   }
 
-  /**
-   * This node has fetched a message of its own, which lasts until then. Returns whether it has
-   * signed a tombstone.
-   *
-   * @param isOfThisRun tells the feeds that are later than it, whatever their times say
-   */
-  boolean buryIfReplaced(Credential self, Post lost, long untilUs, LongPredicate isOfThisRun) {
-    LongBinaryOperator rank =
-        (timeUs, feed) -> isOfThisRun.test(feed) ? Math.max(timeUs, lost.timeUs() + 1) : timeUs;
-    long laterUs = 0;
-    if (records.shelf.note(NoteKinds.EXPIRED_KEY, idOf(self, 0, lost)) instanceof byte[] note) {
-      Reader in = new Reader(note);
-      laterUs = rank.applyAsLong(in.id(), in.id());
+  /** Whether a tombstone shows that it has been replaced. */
+  boolean isBuried(Feed feed, Post post) {
+    String key = of(feed, post);
+    if (key.isEmpty()) {
+      return false;
     }
-    if (records.shelf.posts().withKey(self.name(), lost.body().key())
-            instanceof PostStorage.Row held
-        && held.dueUs() < untilUs) {
-      laterUs = Math.max(laterUs, rank.applyAsLong(held.timeUs(), held.feed()));
+    if (post.lineage() != null) {
+      String name = nameOf(feed.author.name(), "feed " + feed.header.nonce(), key);
+      return buries(name, feed.author, post.seq());
     }
-    if (laterUs > lost.timeUs()) {
-      bury(self, lost, laterUs, untilUs);
-    }
-    return laterUs > lost.timeUs();
+    return namesOfFormat3(feed.author, key)
+        .anyMatch(name -> buries(name, feed.author, post.timeUs()));
   }
 
-  /**
-   * This node's message of that time has replaced one with that one's key, which some device may
-   * hold until then.
-   */
-  void bury(Credential self, Post post, long timeUs, long untilUs) {
-    namesOf(self, post).forEach(name -> bury(self, name, timeUs, untilUs));
+  private boolean buries(String name, Credential author, long place) {
+    return tombstone(author, name) instanceof Held tombstone
+        && (tombstone.record().stamp().timeUs() > place
+            || succession(tombstone.author(), author) > 0);
   }
 
-  private void bury(Credential self, String name, long timeUs, long untilUs) {
-    Held last = tombstone(self, name);
+  /** It and all that it has replaced fall, although some device may hold them until then. */
+  private void bury(Feed feed, Post post, long untilUs) {
+    String key = post.body().key();
+    namesOf(feed, post).forEach(ref -> bury(ref, key, untilUs));
+    if (post.lineage() == null) {
+      namesOfFormat3(feed.author, key).forEach(name -> sign(name, post.timeUs() + 1, untilUs));
+    }
+  }
+
+  /** In place of a time, its stamp has the number up to which it buries. */
+  private void bury(Ref ref, String key, long untilUs) {
+    sign(nameOf(records.self().name(), "feed " + ref.nonce(), key), ref.seq() + 1, untilUs);
+  }
+
+  private void sign(String name, long place, long untilUs) {
+    Held last = tombstone(records.self(), name);
+    if (last != null && last.record().stamp().timeUs() >= place) {
+      return;
+    }
     long endUs = Math.max(untilUs, last == null ? 0 : last.dueUs());
     Draft draft =
         new Draft(
@@ -135,7 +230,7 @@ final class Keys {
             new Payload(new byte[0], false),
             false,
             Math.max(0, Math.ceilDiv(endUs - records.nowUs(), SECOND)));
-    hasNews |= records.merge(records.sign(new Content(RecordKind.CLAIM, timeUs, draft, "", 0)));
+    hasNews |= records.merge(records.sign(new Content(RecordKind.CLAIM, place, draft, "", 0)));
   }
 
   /** Whether there is a new tombstone to offer. It says so only once. */
@@ -154,19 +249,19 @@ final class Keys {
         : null;
   }
 
-  /**
-   * Hashes, since claims also go to members that are no recipients. The first serves all of a
-   * name's credentials, and older builds know only the last.
-   */
-  private Stream<String> namesOf(Credential author, Post post) {
+  /** A message of the store's format 3 is buried by its time, under either of these. */
+  private Stream<String> namesOfFormat3(Credential author, String key) {
     return Stream.of(0, author.block())
         .distinct()
-        .map(block -> "kept " + HexFormat.of().toHexDigits(idOf(author, block, post)));
+        .map(block -> nameOf(author.name(), block.toString(), key));
   }
 
-  private long idOf(Credential author, int block, Post post) {
-    return records
-        .slotOf(RecordKind.CLAIM, author.name() + "/" + block + "/" + post.body().key())
-        .rest();
+  /** A hash, since claims also go to members that are no recipients. */
+  private String nameOf(String author, String scope, String key) {
+    return "kept " + HexFormat.of().toHexDigits(idOf(author, scope, key));
+  }
+
+  private long idOf(String author, String scope, String key) {
+    return records.slotOf(RecordKind.CLAIM, author + "/" + scope + "/" + key).rest();
   }
 }

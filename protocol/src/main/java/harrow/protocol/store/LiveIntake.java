@@ -69,9 +69,6 @@ public final class LiveIntake {
     }
     if (feed != null && feed.had.contains(post.seq())) {
       ownCameBack |= feed.land(post.seq());
-      if (feed.isProvisional && kept.belonging().present().size() > 1) {
-        kept.recovery.onHeard();
-      }
       kept.posts().order.stir(feed);
       return false;
     }

@@ -17,7 +17,7 @@ public final class NoteKinds {
   static final int FORMAT_3_OWN_VALUE = 15;
   static final int EXPIRED_KEY = 16;
   static final int SUCCESSOR = 17;
-  static final int PROVISIONAL = 18;
+  // 18 was used until format 3.
   static final int LOSS = 19;
   static final int PARITY = 20;
   static final int OVERTAKEN = 21;

@@ -270,11 +270,6 @@ final class Partner {
 
   /** Answers the neighbour's asks if that is due, and returns when it will be. */
   long answer() {
-    if (responder.isAsked()
-        && !kept.outsiders.includes(neighbour)
-        && kept.recovery.awaitsClocks()) {
-      return NEVER;
-    }
     return Math.min(answer(responder, Topic.REPLY), answer(fileResponder, Topic.FILE_REPLY));
   }
 

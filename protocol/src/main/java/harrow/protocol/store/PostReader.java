@@ -39,6 +39,7 @@ public final class PostReader {
    * A kept message.
    *
    * @param proved false if its author has been revoked, since a thief may have signed it
+   * @param conflicts the others with its author and key, none of which is known to be the later
    */
   public record Message(
       MessageId id,
@@ -47,6 +48,7 @@ public final class PostReader {
       boolean late,
       long receivedUs,
       long leftUs,
+      List<MessageId> conflicts,
       @Nullable Cursor cursor)
       implements Entry {
     @Override
@@ -266,6 +268,7 @@ public final class PostReader {
                 allLate || held.late(),
                 held.receivedUs(),
                 held.leftUs(posts.records.nowUs()),
+                posts.keys.conflictsOf(feed, held.post()),
                 cursorAt == null ? null : cursorAt.apply(row.arrival())));
         roomBytes -= entries.getLast().weight();
       }

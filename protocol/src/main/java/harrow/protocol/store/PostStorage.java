@@ -3,7 +3,6 @@ package harrow.protocol.store;
 import harrow.protocol.kept.Spans;
 import java.util.List;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One group's kept messages. Any call may throw {@link StorageFailure}. Scans end when {@code take}
@@ -29,7 +28,7 @@ public interface PostStorage {
   /** A row that could not be read, and has been removed. */
   record Damage(long feed, long seq, long arrival, int bytes) {}
 
-  /** The key is empty, or else no row of that author has it. */
+  /** The key may be empty. */
   void add(Row row, String author, String key);
 
   void remove(long feed, long seq);
@@ -66,7 +65,8 @@ public interface PostStorage {
 
   List<Long> feedsWithWaiting();
 
-  @Nullable Row withKey(String author, String key);
+  /** There are several only in a conflict. */
+  List<Row> withKey(String author, String key);
 
   /** The earliest first. One that is waiting is not due. */
   void dueBy(long nowUs, Predicate<Row> take);

@@ -108,10 +108,6 @@ public final class PostWriter {
   /** The same for one that has waited so long already. */
   public LivePost send(Body body, Priority priority, @Nullable Manifest manifest, long ageUs) {
     requireRoom(body.payload().bytes().length);
-    var _ = posts.provisional.catchUp();
-    if (footing.get() != Footing.HAS_MET_NOBODY) {
-      posts.provisional.settle();
-    }
     Open file = manifest == null ? null : uploaded(manifest.upload(), manifest.bytes());
     if (file != null && file.keepS < body.keepS()) {
       throw new Refusal("the file's parts were given a shorter keep_s");
@@ -139,8 +135,7 @@ public final class PostWriter {
               file.feed.id,
               (int) file.lastSeq);
     }
-    Post post =
-        append(to, new Body(body.payload(), body.keepS(), body.key(), attachment), wallUs(), ageUs);
+    Post post = append(to, new Body(body.payload(), body.keepS(), body.key(), attachment), ageUs);
     sent.add(to.feed.idOf(post.seq()));
     boolean introduces = list.id().equals(introducedList) && introduced.add(priority);
     return new LivePost(to.feed.header, post, introduces ? list.encoded() : new byte[0]);
@@ -174,31 +169,6 @@ public final class PostWriter {
             .toList();
     sent.clear();
     return flying;
-  }
-
-  /** Says those keyed messages again, with times that stand. Returns whether there were any. */
-  boolean reissue(List<HeldPost> outdone) {
-    Map<Digest, Open> feeds = new HashMap<>();
-    try {
-      for (HeldPost held : outdone) {
-        Body was = held.post().body();
-        int leftS = (int) Math.ceilDiv(held.leftUs(posts.records.nowUs()), SECOND);
-        if (leftS > 0
-            && posts.feeds.entitlement.find(held.feed().header.recipients())
-                instanceof Recipients list) {
-          Open to = feeds.computeIfAbsent(list.id(), _ -> begin(FeedHeader.Kind.KEYED, list));
-          to.feed.isReissue = true;
-          to.feed.extent.boot = 0;
-          append(
-              to, new Body(was.payload(), leftS, was.key(), was.file()), held.post().sentUs(), 0);
-        }
-      }
-    } catch (Refusal refusal) {
-      context
-          .warn()
-          .accept("a kept message has lost to an older one with its key: " + refusal.getMessage());
-    }
-    return !feeds.isEmpty();
   }
 
   /** Those who belong have changed since the file began to be handed over. */
@@ -278,7 +248,6 @@ public final class PostWriter {
       if (last.feed.header.kind() == kind
           && last.feed.header.recipients().equals(list.id())
           && isKnown(last)
-          && !last.feed.isClosed
           && last.feed.extent.addendum.entries().isEmpty()
           && last.lastSeq < Spans.MAX_SEQ) {
         return last;
@@ -312,9 +281,7 @@ public final class PostWriter {
           group
               + " has too many files, or kept messages for too many different sets of devices; wait for some to expire");
     }
-    if (!feed.isFile() && footing.get() == Footing.HAS_MET_NOBODY) {
-      posts.provisional.add(feed);
-    }
+    feed.beganAlone = !feed.isFile() && footing.get() == Footing.HAS_MET_NOBODY;
     return new Open(feed, list, posts.records.nowUs());
   }
 
@@ -323,10 +290,11 @@ public final class PostWriter {
   }
 
   private Post append(Open to, Body body) {
-    return append(to, body, wallUs(), 0);
+    return append(to, body, 0);
   }
 
-  private Post append(Open to, Body body, long sentUs, long ageUs) {
+  private Post append(Open to, Body body, long ageUs) {
+    long sentUs = wallUs();
     Feed feed = to.feed;
     long latestUs = 0;
     Feed last = null;
@@ -338,10 +306,17 @@ public final class PostWriter {
     }
 
     long previousUs = last == null ? 0 : last.latestUs;
-    Lineage lineage =
+    Lineage.Ref previous =
         last == null || last.equals(feed)
             ? null
-            : new Lineage(new Lineage.Ref(last.header.nonce(), last.had.last()), List.of());
+            : new Lineage.Ref(last.header.nonce(), last.had.last());
+    long leftUs = body.keepS() * SECOND - ageUs;
+    List<Lineage.Ref> replaced =
+        body.key().isEmpty()
+            ? List.of()
+            : posts.keys.replace(feed, body.key(), posts.records.nowUs() + leftUs);
+    Lineage lineage =
+        previous == null && body.key().isEmpty() ? null : new Lineage(previous, replaced);
     long timeUs = Math.max(Math.max(sentUs, feed.header.baseUs()), latestUs + 1);
     if (!feed.isFile()) {
       // The group's clock is common to all authors, and past whatever this disk has lost (H6).
@@ -357,10 +332,10 @@ public final class PostWriter {
     if (to.isForOthers) {
       feed.unshared.add(post.seq());
     }
-    if (!feed.isFile() && !feed.isReissue) {
+    if (!feed.isFile()) {
       feed.inFlight.add(post.seq());
     }
-    posts.add(feed, post, body.keepS() * SECOND - ageUs, false, true);
+    posts.add(feed, post, leftUs, false, true);
     return post;
   }
 }

@@ -8,9 +8,7 @@ import harrow.protocol.kept.Attachment;
 import harrow.protocol.kept.Post;
 import harrow.protocol.kept.Spans;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +32,6 @@ final class Posts {
   final AuthorOrder order;
   final Keys keys;
   final FarHolders farHolders;
-  final Provisional provisional;
   final Amendments amendments;
   final Omissions omissions;
   final KeptGaps gaps;
@@ -43,11 +40,6 @@ final class Posts {
   private final Replicas.Context context;
   private final Reach reach;
   private final EmptyFeeds emptyFeeds;
-
-  /** This node's own keyed messages that must be stamped again, before this transaction ends. */
-  private final Map<String, HeldPost> outdone = new LinkedHashMap<>();
-
-  private boolean hasNewOwnTombstone;
 
   private long dueUs;
   private long sweepUs;
@@ -62,7 +54,7 @@ final class Posts {
     feeds =
         new Feeds(records, new Entitlement(records, belonging, reach.outsiders), context.limits());
     arrivals = new Arrivals(records.shelf);
-    keys = new Keys(records);
+    keys = new Keys(records, feeds);
     parity = new Parity(records.shelf);
     timeOff = new TimeOff(this);
     farHolders = new FarHolders(this, reach);
@@ -83,7 +75,6 @@ final class Posts {
     dueUs = rows.nextDueUs();
     records.savedClock.load();
     feeds.all().forEach(feed -> records.postClock().follow(feed.latestUs));
-    provisional = new Provisional(context.device(), this);
   }
 
   /** Whether this device is among a feed's recipients. */
@@ -117,9 +108,7 @@ final class Posts {
     if (feed.had.contains(post.seq())) {
       return true;
     }
-    if (post.seq() < firstToHold(feed)
-        || records.successors.isVoid(feed.author)
-        || (isOwn(feed) && provisional.areBehind())) {
+    if (post.seq() < firstToHold(feed) || records.successors.isVoid(feed.author)) {
       return false;
     }
     if (feeds.lackOfRoom(feed.author.name(), post.body().payload().bytes().length, SLACK)
@@ -180,20 +169,6 @@ final class Posts {
     dueUs = Math.min(dueUs, untilUs);
   }
 
-  /** Puts another copy of a message in its place. */
-  void rewrite(HeldPost held, Post post) {
-    Feed feed = held.feed();
-    PostStorage.Row was = held.row();
-    byte[] bytes = HeldPost.encode(feed, post, held.receivedUs(), held.late());
-    rows.add(
-        new PostStorage.Row(
-            was.feed(), was.seq(), post.timeUs(), was.dueUs(), was.arrival(), was.unread(), bytes),
-        feed.author.name(),
-        Keys.of(feed, post));
-    feeds.count(feed, was.seq(), was.bytes().length, -1);
-    feeds.count(feed, was.seq(), bytes.length, 1);
-  }
-
   void add(Feed feed, Post post, long leftUs, boolean late, boolean unread) {
     String author = feed.author.name();
     String key = Keys.of(feed, post);
@@ -227,42 +202,25 @@ final class Posts {
     dueUs = Math.min(dueUs, itsDueUs);
   }
 
-  /** Removes the message that it replaces, or returns false if it has been replaced itself. */
+  /** Removes the messages that it replaces, or returns false if it has been replaced itself. */
   private boolean takesKey(Feed feed, Post post, long untilUs) {
-    if (!feed.isOfThisRun && isOwn(feed)) {
-      hasNewOwnTombstone |=
-          keys.buryIfReplaced(
-              feed.author,
-              post,
-              untilUs,
-              key -> feeds.find(key) instanceof Feed its && its.mayBeReissued());
+    boolean isBeingSent = feed.inFlight.contains(post.seq());
+    if (!isBeingSent && isOwn(feed)) {
+      keys.onFetchedOwn(feed, post, untilUs);
     }
-    if (!feed.isOfThisRun && keys.isBuried(feed, post)) {
-      return false;
-    }
-    if (!(rows.withKey(feed.author.name(), post.body().key()) instanceof PostStorage.Row row)) {
-      return true;
-    }
-    if (feed.isOfThisRun) {
-      if (row.dueUs() > untilUs) {
-        keys.bury(feed.author, post, post.timeUs(), row.dueUs());
-      }
-    } else if (feeds.find(row.feed()) instanceof Feed its) {
-      HeldPost other = HeldPost.of(its, row);
-      if (!Keys.beats(feed.author, post, other)) {
-        return false;
-      }
-      if (its.mayBeReissued() && Keys.succession(its.author, feed.author) == 0) {
-        // This node sent it later, from a disk that had lost the other, and stamped it too low.
-        outdone.put(post.body().key(), other);
-        return false;
+    boolean stands = isBeingSent || !keys.isBuried(feed, post);
+    for (HeldPost other : keys.held(feed.author.name(), post.body().key())) {
+      Feed its = other.feed();
+      if (isBeingSent || Keys.replaces(feed, post, its, other.post())) {
+        if (its.inFlight.contains(other.row().seq())) {
+          its.replacedInFlight.put(other.row().seq(), other.row().timeUs());
+        }
+        remove(other.row());
+      } else if (Keys.replaces(its, other.post(), feed, post)) {
+        stands = false;
       }
     }
-    if (feeds.find(row.feed()) instanceof Feed its && its.inFlight.contains(row.seq())) {
-      its.replacedInFlight.put(row.seq(), row.timeUs());
-    }
-    remove(row);
-    return true;
+    return stands;
   }
 
   /** Whether neighbours should hear of a tombstone, or of an expiry that they have missed. */
@@ -272,38 +230,8 @@ final class Posts {
     return any;
   }
 
-  void onFetchedTombstone(Credential author) {
+  void onFetchedTombstone() {
     reach.outsiders.onChanged();
-    hasNewOwnTombstone |= author.name().equals(context.identity().name());
-  }
-
-  List<HeldPost> takeOutdone() {
-    if (hasNewOwnTombstone && provisional.areBehind()) {
-      return List.of();
-    }
-    for (Feed feed : hasNewOwnTombstone ? feeds.of(context.identity().name()) : List.<Feed>of()) {
-      if (feed.mayBeReissued()) {
-        rows.inFeed(
-            feed.key(),
-            1,
-            Long.MAX_VALUE,
-            row -> {
-              HeldPost held = HeldPost.of(feed, row);
-              if (keys.isBuried(feed, held.post())) {
-                outdone.put(held.post().body().key(), held);
-              }
-              return true;
-            });
-      }
-    }
-    hasNewOwnTombstone = false;
-    // A client may have replaced one since.
-    List<HeldPost> taken =
-        outdone.values().stream()
-            .filter(each -> find(each.feed(), each.post().seq()) != null)
-            .toList();
-    outdone.clear();
-    return taken;
   }
 
   private void remove(PostStorage.Row row) {

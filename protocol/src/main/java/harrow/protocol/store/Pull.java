@@ -310,7 +310,7 @@ final class Pull {
         && record.isSignedBy(author, records.group)) {
       noteGain(records.merge(new Held(record, author, bornUs)));
       if (Keys.isTombstone(record.content())) {
-        kept.posts().onFetchedTombstone(author);
+        kept.posts().onFetchedTombstone();
         kept.posts().amendments.onFetched(record.content());
       }
     }

@@ -58,7 +58,7 @@ export class Room {
   #markReplaced(line) {
     if (line.subject === undefined) return;
     const rival = this.byKey.get(this.#latest.get(topic(line)) ?? "");
-    if (rival?.type === "line" && rival !== line) {
+    if (rival?.type === "line" && rival !== line && !line.inConflict) {
       // The server is told no line after its replacement.
       const older = this.entries.lastIndexOf(rival) > this.entries.lastIndexOf(line) ? line : rival;
       older.replaced = true;

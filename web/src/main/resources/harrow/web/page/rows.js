@@ -44,6 +44,9 @@ export function lineRow(line, typed, model, outbox) {
     attachment(line),
     body(line.subject === undefined ? line.text : `${line.subject} = ${line.text}`),
     line.replaced && el("p", "caution warn", "Replaced by a later line."),
+    line.inConflict &&
+      !line.replaced &&
+      el("p", "caution warn", "Another line says otherwise, and either may be the later."),
     line.lateFrom !== undefined && el("p", "caution warn", lateness(line.lateFrom)),
     line.forged && el("p", "caution bad", `Forgery: ${line.device} did not send this.`),
     !line.proved &&
