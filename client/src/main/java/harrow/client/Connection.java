@@ -149,6 +149,9 @@ final class Connection implements AutoCloseable {
         && event.get("clock_ms") instanceof JsonNode then) {
       long waitedMs = Math.max(0, clock.getAsLong() - originMs - then.asLong() - STRAY_MS);
       ((ObjectNode) event).put("expires_ms", Math.max(0, left.asLong() - waitedMs));
+      if (event.get("fresh_ms") instanceof JsonNode fresh) {
+        ((ObjectNode) event).put("fresh_ms", Math.max(0, fresh.asLong() - waitedMs - 2 * STRAY_MS));
+      }
     }
     return event;
   }

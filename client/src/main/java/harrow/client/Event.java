@@ -57,6 +57,7 @@ public sealed interface Event {
    * @param proved whether {@code from} is; if not, any member may have sent it under that name
    * @param dateMs its {@linkplain Send#dated date} on this client's clock, if it was sent with one
    * @param sureDateMs the same, but for its wait in the network, which is only an estimate
+   * @param earliestDateMs the earliest that it can be, while the other two are the latest
    */
   record Message(
       String group,
@@ -66,8 +67,22 @@ public sealed interface Event {
       boolean proved,
       Payload payload,
       OptionalLong dateMs,
-      OptionalLong sureDateMs)
+      OptionalLong sureDateMs,
+      OptionalLong earliestDateMs)
       implements Event {
+    /** One whose age has no upper bound. */
+    public Message(
+        String group,
+        String view,
+        long seq,
+        Member from,
+        boolean proved,
+        Payload payload,
+        OptionalLong dateMs,
+        OptionalLong sureDateMs) {
+      this(group, view, seq, from, proved, payload, dateMs, sureDateMs, OptionalLong.empty());
+    }
+
     /** An unproved delivery without a date. */
     public Message(String group, String view, long seq, Member from, Payload payload) {
       this(group, view, seq, from, false, payload, OptionalLong.empty(), OptionalLong.empty());

@@ -15,10 +15,12 @@ import java.util.stream.Stream;
  * @param sent by its author's clock
  * @param received by this node's clock
  * @param late whether it came after its view
+ * @param expiresIn the most time that it can have left
  * @param key that under which it replaces its author's earlier message, if any
  * @param replaces the last with that key in each of its author's last other feeds
  * @param conflicts others with that author and key that stand beside it, since their author had
  *     lost its disk between them and nobody knows which is the later
+ * @param freshFor the least time that it has left, which is zero once a holder has been rebooted
  */
 public record KeptMessage(
     String group,
@@ -33,7 +35,8 @@ public record KeptMessage(
     Optional<KeptFile> file,
     Payload payload,
     List<String> replaces,
-    List<String> conflicts) {
+    List<String> conflicts,
+    Duration freshFor) {
   public KeptMessage(
       String group,
       String id,
@@ -48,7 +51,7 @@ public record KeptMessage(
       Payload payload) {
     this(
         group, id, from, proved, sent, received, late, expiresIn, key, file, payload, List.of(),
-        List.of());
+        List.of(), expiresIn);
   }
 
   /** Returns whether it shows that one to be outdated. The node may know of more that are. */
@@ -68,15 +71,28 @@ public record KeptMessage(
         .anyMatch(last -> last.feed().equals(other.feed()) && last.number() >= other.number());
   }
 
-  /** Returns whether it is late, or has expired on its way. */
+  /** Returns whether it is late, or may have expired. */
   public boolean mayBeStale() {
-    return late || expiresIn.isZero();
+    return late || freshFor.isZero();
   }
 
   KeptMessage expiringIn(Duration left) {
+    Duration fresh = freshFor.minus(expiresIn.minus(left));
     return new KeptMessage(
-        group, id, from, proved, sent, received, late, left, key, file, payload, replaces,
-        conflicts);
+        group,
+        id,
+        from,
+        proved,
+        sent,
+        received,
+        late,
+        left,
+        key,
+        file,
+        payload,
+        replaces,
+        conflicts,
+        fresh.isNegative() ? Duration.ZERO : fresh);
   }
 
   KeptMessage withoutPayload() {
@@ -93,6 +109,7 @@ public record KeptMessage(
         file,
         Payload.of(new byte[0]),
         replaces,
-        conflicts);
+        conflicts,
+        freshFor);
   }
 }

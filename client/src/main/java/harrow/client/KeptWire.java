@@ -40,7 +40,8 @@ final class KeptWire {
         Optional.ofNullable(json.get("file")).map(KeptWire::file),
         Wire.payload(json),
         Wire.texts(json, "replaces"),
-        Wire.texts(json, "conflicts"));
+        Wire.texts(json, "conflicts"),
+        Duration.ofMillis(json.path("fresh_ms").asLong()));
   }
 
   static Instant sent(JsonNode json) {

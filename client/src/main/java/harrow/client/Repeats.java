@@ -51,7 +51,8 @@ public final class Repeats {
             message.proved(),
             bare,
             message.dateMs(),
-            message.sureDateMs()));
+            message.sureDateMs(),
+            message.earliestDateMs()));
   }
 
   static boolean isMarked(Payload payload) {

@@ -80,7 +80,8 @@ final class Wire {
         json.path("proved").asBoolean(),
         payload(json),
         date(json, "date_ms", originMs),
-        date(json, "sure_date_ms", originMs));
+        date(json, "sure_date_ms", originMs),
+        date(json, "earliest_date_ms", originMs));
   }
 
   static Payload payload(JsonNode json) {

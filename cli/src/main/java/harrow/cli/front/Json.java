@@ -25,7 +25,14 @@ public final class Json {
               new SimpleModule().addSerializer(Member.class, ToStringSerializer.instance));
 
   /** A message's date is on this process's own clock, which means nothing to a reader. */
-  @JsonIgnoreProperties({"dateMs", "date_ms", "sureDateMs", "sure_date_ms"})
+  @JsonIgnoreProperties({
+    "dateMs",
+    "date_ms",
+    "sureDateMs",
+    "sure_date_ms",
+    "earliestDateMs",
+    "earliest_date_ms"
+  })
   private interface Undated {}
 
   private Json() {}

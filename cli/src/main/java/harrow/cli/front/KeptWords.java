@@ -60,13 +60,24 @@ public final class KeptWords {
   public static List<String> asides(KeptMessage message) {
     List<String> lines = new ArrayList<>();
     if (message.mayBeStale()) {
-      String what = message.expiresIn().isZero() ? "Expired" : "Late";
+      String what =
+          Character.toUpperCase(staleness(message).charAt(0)) + staleness(message).substring(1);
       lines.add("%s: %s sent this at %s.".formatted(what, message.from(), time(message.sent())));
     }
     doubt(message).ifPresent(lines::add);
     conflict(message).ifPresent(words -> lines.add("This " + words + "."));
     file(message).ifPresent(file -> lines.add("This is only the caption of " + file));
     return lines;
+  }
+
+  private static String staleness(KeptMessage message) {
+    if (message.expiresIn().isZero()) {
+      return "expired";
+    }
+    if (!message.freshFor().isZero()) {
+      return "late";
+    }
+    return message.late() ? "late, and may have expired" : "may have expired";
   }
 
   /** A warning for a message whose author is in doubt. */
@@ -79,10 +90,8 @@ public final class KeptWords {
 
   /** A warning, and a space after it, for a message that may no longer be true. */
   public static String lateness(KeptMessage message) {
-    boolean expired = message.expiresIn().isZero();
     return message.mayBeStale()
-        ? Ink.WARN.on("(%s, sent %s)".formatted(expired ? "expired" : "late", time(message.sent())))
-            + " "
+        ? Ink.WARN.on("(%s, sent %s)".formatted(staleness(message), time(message.sent()))) + " "
         : "";
   }
 
@@ -172,7 +181,8 @@ public final class KeptWords {
             .put("late", message.late())
             .put("sent_ms", message.sent().toEpochMilli())
             .put("received_ms", message.received().toEpochMilli())
-            .put("expires_ms", message.expiresIn().toMillis());
+            .put("expires_ms", message.expiresIn().toMillis())
+            .put("fresh_ms", message.freshFor().toMillis());
     message.key().ifPresent(key -> json.put("key", key));
     if (!message.conflicts().isEmpty()) {
       json.putPOJO("conflicts", message.conflicts());

@@ -63,6 +63,7 @@ public final class LogCommand implements Callable<Integer> {
             + " "
             + KeptWords.body(message)
             + late
+            + (message.freshFor().isZero() ? Ink.WARN.on(" (may have expired)") : "")
             + (message.file().isPresent() ? "" : Ink.FAINT.on("  " + message.id())));
   }
 }

@@ -165,7 +165,10 @@ final class GroupKept {
         group,
         512 + message.payload().bytes().length,
         replica -> {
-          if (replica.kept().live().onLive(author, live, place)) {
+          if (replica
+              .kept()
+              .live()
+              .onLive(author, live, place, message.oldestMs(nowUs / MS) * MS)) {
             message
                 .dateMs()
                 .ifPresent(dateMs -> replica.kept().live().backdate(id, nowUs - dateMs * MS));
@@ -184,7 +187,8 @@ final class GroupKept {
         proved || message.proved(),
         message.payload(),
         message.dateMs(),
-        message.sureDateMs());
+        message.sureDateMs(),
+        message.earliestDateMs());
   }
 
   private boolean isFirstCopy(Digest feed, long seq) {

@@ -13,6 +13,7 @@ import harrow.protocol.kept.Lineage;
 import harrow.protocol.kept.LivePost;
 import harrow.protocol.kept.MessageId;
 import harrow.protocol.kept.Post;
+import harrow.protocol.store.Freshness;
 import harrow.protocol.store.PostReader;
 import harrow.protocol.store.Receipts;
 import java.io.IOException;
@@ -95,6 +96,7 @@ final class KeptWriter {
         live.post(),
         live.post().body().keepS() * SECOND
             - Math.max(0, clockMs - message.dateMs().orElse(clockMs)) * MS,
+        Freshness.until(0, live.post().body().keepS() * SECOND - message.oldestMs(clockMs) * MS),
         clockMs,
         name -> json.writeRaw(",\"" + name + "\":"));
   }
@@ -109,7 +111,14 @@ final class KeptWriter {
     if (!message.conflicts().isEmpty()) {
       strings(json, "conflicts", message.conflicts().stream().map(MessageId::text).toList());
     }
-    post(json, message.id(), message.post(), message.leftUs(), clockMs, json::writeFieldName);
+    post(
+        json,
+        message.id(),
+        message.post(),
+        message.leftUs(),
+        message.freshUs(),
+        clockMs,
+        json::writeFieldName);
   }
 
   private static void post(
@@ -117,6 +126,7 @@ final class KeptWriter {
       MessageId id,
       Post post,
       long leftUs,
+      long freshUs,
       long clockMs,
       StoreWriter.Names names)
       throws IOException {
@@ -128,6 +138,8 @@ final class KeptWriter {
     names.write("order");
     json.writeNumber(post.timeUs());
     StoreWriter.expiry(json, leftUs / MS, clockMs, names);
+    names.write("fresh_ms");
+    json.writeNumber(Math.max(0, Math.min(freshUs, leftUs)) / MS);
     if (!body.key().isEmpty()) {
       names.write("key");
       json.writeString(body.key());

@@ -26,6 +26,7 @@ final class MessageWriter {
   private static final byte[] DATA = encode(",\"data\":");
   private static final byte[] DATE = encode(",\"date_ms\":");
   private static final byte[] SURE_DATE = encode(",\"sure_date_ms\":");
+  private static final byte[] EARLIEST_DATE = encode(",\"earliest_date_ms\":");
   private static final byte[] END = encode("}\n");
 
   /** Overflow forgets them all. */
@@ -85,6 +86,10 @@ final class MessageWriter {
     if (message.sureDateMs().isPresent()) {
       line.raw(SURE_DATE);
       line.number(message.sureDateMs().getAsLong());
+    }
+    if (message.earliestDateMs().isPresent()) {
+      line.raw(EARLIEST_DATE);
+      line.number(message.earliestDateMs().getAsLong());
     }
     end();
   }

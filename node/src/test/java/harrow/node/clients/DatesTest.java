@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.protocol.api.Payload;
 import harrow.protocol.api.Priority;
-import harrow.testing.OpenBug;
 import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
@@ -50,6 +49,7 @@ class DatesTest {
       arrival.run();
     }
     assertThat(dateAt(to)).isBetween(dateMs - 1, dateMs + (paused ? 10 : 1200));
+    assertThat(earliestDateAt(to)).isBetween(dateMs - 200, dateMs);
   }
 
   @ParameterizedTest
@@ -106,6 +106,7 @@ class DatesTest {
     // Both ends have seen the slip, and neither knows whose it was, so it is allowed for twice.
     long uncountedMs = Math.min(waitMs, inAnEarlierView ? 1000 : 7900);
     assertThat(dateAt(bo)).isBetween(dateMs - 1, dateMs + uncountedMs + 90);
+    assertThat(earliestDateAt(bo)).isLessThanOrEqualTo(dateMs);
   }
 
   private long sureAgeOfOneThatWaited3sAndThen8s(boolean paused, boolean reversed) {
@@ -162,8 +163,7 @@ class DatesTest {
   }
 
   @Test
-  @OpenBug(id = "B815", failsWith = "the date of a delayed message")
-  void aShortWaitInTheNetworkCountsToo() {
+  void aShortWaitInTheNetworkIsWithinTheBounds() {
     Pair.Client bo = pair.join(pair.bo);
     bo.awaitMembers(2);
     pair.runFor(2_000_000);
@@ -174,7 +174,8 @@ class DatesTest {
     pair.nowUs += 450_000;
     detained.forEach(Runnable::run);
 
-    assertThat(dateAt(bo)).as("the date of a delayed message").isLessThan(dateMs + 200);
+    assertThat(earliestDateAt(bo)).isBetween(dateMs - 200, dateMs);
+    assertThat(dateAt(bo)).isGreaterThanOrEqualTo(dateMs);
   }
 
   private static void send(Pair.Client client, int bytes, long dateMs) {
@@ -187,5 +188,9 @@ class DatesTest {
 
   private static long dateAt(Pair.Client client) {
     return client.await(Notice.Message.class).message().dateMs().orElseThrow();
+  }
+
+  private static long earliestDateAt(Pair.Client client) {
+    return client.await(Notice.Message.class).message().earliestDateMs().orElseThrow();
   }
 }

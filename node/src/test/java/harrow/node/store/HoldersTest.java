@@ -47,7 +47,7 @@ class HoldersTest extends KeptCamp {
         replica
             .kept()
             .live()
-            .onLive(ana.identity.credential(), first, new RecentlyLive.Place(7, 1)));
+            .onLive(ana.identity.credential(), first, new RecentlyLive.Place(7, 1), 0));
     Node wide = camp.node(camp.ca.issue("wide", List.of("*"), camp.entropy), 0);
     for (String group : List.of(Camp.GROUP, "a", "b", "c", "d", "e", "f", "g")) {
       wide.replicas.transact(() -> {
@@ -58,7 +58,7 @@ class HoldersTest extends KeptCamp {
                 .of(group)
                 .kept()
                 .live()
-                .onLive(wide.identity.credential(), live, new RecentlyLive.Place(7, seq));
+                .onLive(wide.identity.credential(), live, new RecentlyLive.Place(7, seq), 0);
           }
         });
       });

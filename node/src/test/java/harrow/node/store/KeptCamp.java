@@ -124,7 +124,7 @@ abstract class KeptCamp {
   }
 
   static void deliver(Node from, LivePost live, Replica to) {
-    to.kept().live().onLive(from.identity.credential(), live, new RecentlyLive.Place(0, 0));
+    to.kept().live().onLive(from.identity.credential(), live, new RecentlyLive.Place(0, 0), 0);
   }
 
   static Receipts.Tally tally(Node node, MessageId id) {

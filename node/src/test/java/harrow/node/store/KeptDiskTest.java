@@ -310,7 +310,7 @@ class KeptDiskTest extends KeptCamp {
           replica
               .kept()
               .live()
-              .onLive(ana.identity.credential(), live, new RecentlyLive.Place(7, 1)));
+              .onLive(ana.identity.credential(), live, new RecentlyLive.Place(7, 1), 0));
     }
     Files.move(bo.home, bo.home.resolveSibling("damaged"));
     camp.runFor(30 * SECOND);

@@ -105,7 +105,7 @@ class KeptExchangeTest extends KeptCamp {
         replica
             .kept()
             .live()
-            .onLive(ana.identity.credential(), order, new RecentlyLive.Place(7, 1)));
+            .onLive(ana.identity.credential(), order, new RecentlyLive.Place(7, 1), 0));
     camp.link(bo, cy);
     camp.settle();
     assertThat(held(cy)).isEmpty();

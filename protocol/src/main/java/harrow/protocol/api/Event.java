@@ -76,7 +76,7 @@ public sealed interface Event {
   record Rekeying(String group) implements Event {}
 
   /**
-   * It has both dates, on this node's clock, if its send had one (O17).
+   * It has all three dates, on this node's clock, if its send had one (O17).
    *
    * @param proved whether this node has checked that it is from that member (O7)
    */
@@ -88,14 +88,31 @@ public sealed interface Event {
       boolean proved,
       Payload payload,
       OptionalLong dateMs,
-      OptionalLong sureDateMs)
+      OptionalLong sureDateMs,
+      OptionalLong earliestDateMs)
       implements Event {
     public Message(String group, String view, long seq, String from, Payload payload) {
-      this(group, view, seq, from, false, payload, OptionalLong.empty(), OptionalLong.empty());
+      this(
+          group,
+          view,
+          seq,
+          from,
+          false,
+          payload,
+          OptionalLong.empty(),
+          OptionalLong.empty(),
+          OptionalLong.empty());
     }
 
     public Message withPayload(Payload other) {
-      return new Message(group, view, seq, from, proved, other, dateMs, sureDateMs);
+      return new Message(group, view, seq, from, proved, other, dateMs, sureDateMs, earliestDateMs);
+    }
+
+    /** The most that its age can be at that time. One without a date may be of any age. */
+    public long oldestMs(long nowMs) {
+      return earliestDateMs.isPresent()
+          ? nowMs - earliestDateMs.getAsLong()
+          : Integer.MAX_VALUE * 1000L;
     }
   }
 

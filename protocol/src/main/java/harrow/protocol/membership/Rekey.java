@@ -72,6 +72,7 @@ final class Rekey {
   private boolean calledAgain;
 
   private boolean answeredSinceInstall;
+  private long answeredUs;
 
   Rekey(
       Station station,
@@ -339,6 +340,7 @@ final class Rekey {
           return;
         }
         answeredSinceInstall = true;
+        answeredUs = station.nowUs();
         conclude(current, me, () -> current.decide(me, holding));
         finishFlush();
       } else if (!caller.isFlooded()) {
@@ -349,6 +351,7 @@ final class Rekey {
             views.open() == null ? views.pause() : views.holding());
         phase = new Answered(attempt, me);
         answeredSinceInstall = true;
+        answeredUs = station.nowUs();
       }
     }
   }
@@ -408,7 +411,7 @@ final class Rekey {
   private Flushing prepare(RollCall current, Member me, Installer.Decision decision) {
     Terms terms = decision.terms();
     Origin origin = views.originIn(terms, me);
-    View view = views.create(terms, me, decision.key());
+    View view = views.create(terms, me, decision.key(), answeredUs);
     Handover.holdIfInDoubt(current, view, origin, terms.origins());
     handover.onDecided(current, view);
     host.onDecided(view, view.roster().select(origin.movers()), current);

@@ -92,7 +92,7 @@ final class Views {
   }
 
   /** A view that is not installed yet. */
-  View create(Terms terms, Member me, ViewKey key) {
+  View create(Terms terms, Member me, ViewKey key, long answeredUs) {
     origins = terms.origins();
     return new View(
         context,
@@ -100,7 +100,8 @@ final class Views {
         terms.roster().indexOf(me),
         terms.sequencer(),
         terms.marked(),
-        key);
+        key,
+        answeredUs);
   }
 
   /** The view before the current one, while a member may still be short of its cut (V7). */

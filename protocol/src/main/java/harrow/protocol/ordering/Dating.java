@@ -23,16 +23,20 @@ final class Dating {
   /** Years, and far from overflowing. */
   private static final long MOST_MS = 1L << 40;
 
-  /** How old the message and the view were at the sender when it sealed the message. */
-  record Ages(long messageMs, long viewMs) {
+  /**
+   * How old the message and the view were at the sender when it sealed the message.
+   *
+   * @param slipMs how much of the view's age is an allowance, and was not counted by its clock
+   */
+  record Ages(long messageMs, long viewMs, long slipMs) {
     static Ages read(Reader in) {
-      Ages ages = new Ages(in.number(), in.number());
-      require(((ages.messageMs | ages.viewMs) & -MOST_MS) == 0, "too old");
+      Ages ages = new Ages(in.number(), in.number(), in.number());
+      require(((ages.messageMs | ages.viewMs | ages.slipMs) & -MOST_MS) == 0, "too old");
       return ages;
     }
 
     void write(Writer out) {
-      out.number(messageMs).number(viewMs);
+      out.number(messageMs).number(viewMs).number(slipMs);
     }
   }
 
@@ -40,14 +44,18 @@ final class Dating {
   private final long slipBeforeUs;
   private final long beganUs;
 
+  /** The view began at no member before this. */
+  private final long earliestUs;
+
   private long arrivedUs;
   private long settledUs = Agenda.NEVER;
 
-  Dating(Agenda agenda) {
+  Dating(Agenda agenda, long answeredUs) {
     slipBeforeUs = agenda.slipUs();
 
     this.agenda = agenda;
     beganUs = cameUs();
+    earliestUs = Math.min(answeredUs, beganUs);
     arrivedUs = beganUs;
   }
 
@@ -65,7 +73,8 @@ final class Dating {
     long nowMs = agenda.nowUs() / MS;
     return new Ages(
         nowMs - Math.clamp(dateMs, nowMs - MOST_MS + 1, nowMs),
-        (agenda.nowUs() - beganUs + slippedUs()) / MS);
+        (agenda.nowUs() - beganUs + slippedUs()) / MS,
+        Math.ceilDiv(slippedUs(), MS));
   }
 
   /** The latest that the date of a message which is delivered now can be. */
@@ -84,6 +93,16 @@ final class Dating {
    */
   long sureDateMs(Ages ages, boolean own) {
     return own ? dateMs(ages, true) : Math.min(arrivedUs, agenda.nowUs()) / MS - ages.messageMs;
+  }
+
+  /** The earliest that the date can be. It takes all of the network's share for a wait. */
+  long earliestDateMs(Ages ages, boolean own) {
+    long countedUs = (ages.viewMs - ages.slipMs) * MS;
+    long sealedUs =
+        own
+            ? beganUs + countedUs
+            : earliestUs + countedUs - countedUs / Promised.CLOCK_DRIFT - slippedUs();
+    return Math.min(Math.floorDiv(sealedUs, MS) - ages.messageMs - 1, dateMs(ages, own));
   }
 
   private long slippedUs() {

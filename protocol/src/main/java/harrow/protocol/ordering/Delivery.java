@@ -102,9 +102,11 @@ final class Delivery {
     station.counters.count(Counter.MESSAGES_DELIVERED);
     OptionalLong dateMs = OptionalLong.empty();
     OptionalLong sureMs = OptionalLong.empty();
+    OptionalLong earliestMs = OptionalLong.empty();
     if (message.content().ages() instanceof Dating.Ages ages) {
       dateMs = OptionalLong.of(view.dating().dateMs(ages, sender == view.me()));
       sureMs = OptionalLong.of(view.dating().sureDateMs(ages, sender == view.me()));
+      earliestMs = OptionalLong.of(view.dating().earliestDateMs(ages, sender == view.me()));
     }
     station.effects.emit(
         new Event.Message(
@@ -115,7 +117,8 @@ final class Delivery {
             message.proved(),
             message.content().payload(),
             dateMs,
-            sureMs));
+            sureMs,
+            earliestMs));
   }
 
   private void hear(int sender, List<Objections.Objection> heard) {

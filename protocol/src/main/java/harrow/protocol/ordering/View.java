@@ -123,8 +123,16 @@ public final class View {
    * It relays from the start, but delivers nothing before {@link #resume}.
    *
    * @param marked the members with whose markers its order begins (A5)
+   * @param answeredUs when this member answered the call, without which no other could begin it
    */
-  public View(Context context, Roster roster, int me, int sequencer, BitSet marked, ViewKey key) {
+  public View(
+      Context context,
+      Roster roster,
+      int me,
+      int sequencer,
+      BitSet marked,
+      ViewKey key,
+      long answeredUs) {
     station = context.station;
     admission = context.admission;
     objections = context.objections;
@@ -141,7 +149,7 @@ public final class View {
     marked.stream().forEach(place -> log.append(Entry.marker(place, 0)));
     Signatures signatures = new Signatures(context, roster);
     envelopes = new Envelopes(signatures, key, roster.size(), me);
-    dating = new Dating(station.agenda);
+    dating = new Dating(station.agenda, answeredUs);
     stability =
         new Stability(
             new Stability.Scope(station, context.links, context.group, id, roster, me, sequencer),

@@ -37,17 +37,19 @@ final class FeedIntake {
     REFUSAL
   }
 
-  private record Unproved(Post post, long leftUs) {}
+  private record Unproved(Post post, long leftUs, long freshUntilUs) {}
 
   private final Kept kept;
+  private final Slack slack;
   private final List<Unproved> run = new ArrayList<>();
   private int runBytes;
   private @Nullable Recipients list;
   private @Nullable Digest current;
   private long position;
 
-  FeedIntake(Kept kept) {
+  FeedIntake(Kept kept, Slack slack) {
     this.kept = kept;
+    this.slack = slack;
   }
 
   /** That of the feed which the reply has come to. */
@@ -161,7 +163,7 @@ final class FeedIntake {
     if (!post.link().equals(link)) {
       endRun();
     }
-    run.add(new Unproved(post, leftUs));
+    run.add(new Unproved(post, leftUs, slack.freshUntilUs(leftUs)));
     if (!post.isSigned()) {
       runBytes += bytes + POST_BYTES;
       require(
@@ -180,7 +182,10 @@ final class FeedIntake {
       longestUs =
           Math.max(longestUs, isGone ? posts.timeOff.leftUs(each.post, each.leftUs) : each.leftUs);
       if (!feed.had.contains(each.post.seq())) {
-        effect = posts.merge(feed, each.post, longestUs, true, true) ? Effect.GAIN : refuse(feed);
+        effect =
+            posts.merge(feed, each.post, longestUs, each.freshUntilUs, true)
+                ? Effect.GAIN
+                : refuse(feed);
       }
     }
     endRun();

@@ -216,6 +216,7 @@ final class FeedReply {
   }
 
   private void write(HeldPost held, boolean withSignature) {
+    reply.noteFreshness(stepsLeft(held) * Reply.LIFE_STEP_US, held.freshUs(posts.records));
     Writer out = new Writer(held.row().bytes().length);
     if (runBytes > 0
         && written instanceof HeldPost last

@@ -56,9 +56,10 @@ public final class LiveIntake {
   /**
    * Takes a message that was delivered in its view, and whose signature the caller has checked.
    *
+   * @param oldestUs the most that its age can have been when this job was queued
    * @return whether it was new here
    */
-  public boolean onLive(Credential author, LivePost live, RecentlyLive.Place place) {
+  public boolean onLive(Credential author, LivePost live, RecentlyLive.Place place, long oldestUs) {
     hasUncommitted = true;
     recent.reach(place);
     inFlight.remove(live.id(author.name()));
@@ -72,8 +73,12 @@ public final class LiveIntake {
       kept.posts().order.stir(feed);
       return false;
     }
+    long freshUntilUs =
+        Freshness.until(
+            records.nowUs() - records.waitedUs(), post.body().keepS() * SECOND - oldestUs);
     if (feed == null
-        || (kept.posts().mayHold(feed) && !kept.posts().merge(feed, post, NEVER, false, true))) {
+        || (kept.posts().mayHold(feed)
+            && !kept.posts().merge(feed, post, NEVER, freshUntilUs, false))) {
       onMissed(place);
     }
     return true;

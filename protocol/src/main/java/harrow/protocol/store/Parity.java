@@ -91,7 +91,7 @@ final class Parity {
     long dueUs =
         held.row().dueUs()
             + Math.clamp(post.sentUs() - held.post().sentUs(), 0, post.body().keepS() * SECOND);
-    byte[] bytes = HeldPost.encode(feed, post, held.receivedUs(), true);
+    byte[] bytes = HeldPost.encode(feed, post, held.receivedUs(), true, new byte[0]);
     return HeldPost.of(
         feed,
         new PostStorage.Row(

@@ -39,6 +39,7 @@ public final class PostReader {
    * A kept message.
    *
    * @param proved false if its author has been revoked, since a thief may have signed it
+   * @param leftUs the most time that it can have left, while {@code freshUs} is the least
    * @param conflicts the others with its author and key, none of which is known to be the later
    */
   public record Message(
@@ -48,6 +49,7 @@ public final class PostReader {
       boolean late,
       long receivedUs,
       long leftUs,
+      long freshUs,
       List<MessageId> conflicts,
       @Nullable Cursor cursor)
       implements Entry {
@@ -268,6 +270,7 @@ public final class PostReader {
                 allLate || held.late(),
                 held.receivedUs(),
                 held.leftUs(posts.records.nowUs()),
+                held.freshUs(posts.records),
                 posts.keys.conflictsOf(feed, held.post()),
                 cursorAt == null ? null : cursorAt.apply(row.arrival())));
         roomBytes -= entries.getLast().weight();

@@ -335,7 +335,7 @@ public final class PostWriter {
     if (!feed.isFile()) {
       feed.inFlight.add(post.seq());
     }
-    posts.add(feed, post, leftUs, false, true);
+    posts.add(feed, post, leftUs, posts.records.nowUs() - posts.records.waitedUs() + leftUs, false);
     return post;
   }
 }

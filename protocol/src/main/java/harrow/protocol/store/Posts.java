@@ -104,7 +104,7 @@ final class Posts {
    * Takes another node's copy, which has been proved. Returns false if it is not to be had at
    * present.
    */
-  boolean merge(Feed feed, Post post, long leftUs, boolean late, boolean unread) {
+  boolean merge(Feed feed, Post post, long leftUs, long freshUntilUs, boolean late) {
     if (feed.had.contains(post.seq())) {
       return true;
     }
@@ -135,8 +135,8 @@ final class Posts {
           feed,
           post,
           Math.min(leftUs, post.body().keepS() * SECOND) - records.waitedUs(),
-          late,
-          unread);
+          freshUntilUs,
+          late);
     }
     return true;
   }
@@ -169,7 +169,7 @@ final class Posts {
     dueUs = Math.min(dueUs, untilUs);
   }
 
-  void add(Feed feed, Post post, long leftUs, boolean late, boolean unread) {
+  void add(Feed feed, Post post, long leftUs, long freshUntilUs, boolean late) {
     String author = feed.author.name();
     String key = Keys.of(feed, post);
     feed.had.add(post.seq());
@@ -183,18 +183,14 @@ final class Posts {
     if (!key.isEmpty() && !takesKey(feed, post, records.nowUs() + leftUs)) {
       return;
     }
-    long arrival = feed.isFile() ? PostStorage.UNLISTED : order.admit(feed, post, late, unread);
-    byte[] bytes = HeldPost.encode(feed, post, context.storage().wallUs(), late);
+    long arrival = feed.isFile() ? PostStorage.UNLISTED : order.admit(feed, post, late, true);
+    byte[] freshness =
+        Freshness.save(feed.isFile() ? Freshness.UNKNOWN : freshUntilUs, records.shelf);
+    byte[] bytes = HeldPost.encode(feed, post, context.storage().wallUs(), late, freshness);
     long itsDueUs = records.nowUs() + leftUs;
     rows.add(
         new PostStorage.Row(
-            feed.key(),
-            post.seq(),
-            post.timeUs(),
-            itsDueUs,
-            arrival,
-            unread && !feed.isFile(),
-            bytes),
+            feed.key(), post.seq(), post.timeUs(), itsDueUs, arrival, !feed.isFile(), bytes),
         author,
         key);
     feeds.count(feed, post.seq(), bytes.length, 1);

@@ -60,6 +60,7 @@ final class Pull {
 
   private final List<Credential> authors = new ArrayList<>();
   private Reassembly reply = new Reassembly();
+  private final Slack slack = new Slack();
   private FeedIntake intake;
   private long serial;
   private long resumeAt;
@@ -81,7 +82,7 @@ final class Pull {
     this.records = records;
     this.kept = kept;
     this.neighbour = neighbour;
-    intake = new FeedIntake(kept);
+    intake = new FeedIntake(kept, slack);
   }
 
   void add(Range range) {
@@ -190,6 +191,7 @@ final class Pull {
       return null;
     }
     serial = itsSerial;
+    slack.onAsk(records.nowUs());
     progressed = false;
     dueUs = records.nowUs() + patienceUs;
     return message.toBytes();
@@ -275,6 +277,7 @@ final class Pull {
       case Reply.NEXT_POST -> note(intake.onPost(asFollow(query), in, true));
       case Reply.CAVEATS -> intake.onCaveats(in);
       case Reply.GONE -> note(intake.onGone(in));
+      case Reply.SLACK -> slack.read(in);
       case Reply.UNSETTLED -> wasUnsettled = true;
       case Reply.DONE -> onDone(query, in.number());
       // A later build may add parts.
@@ -351,7 +354,7 @@ final class Pull {
     asked.clear();
     windows.keySet().removeIf(at -> !pending.containsKey(at) && !turns.contains(at));
     authors.clear();
-    intake = new FeedIntake(kept);
+    intake = new FeedIntake(kept, slack);
     reply = new Reassembly();
     resumeAt = 0;
   }

@@ -48,8 +48,13 @@ final class Reply {
   /** It follows {@link #FEED}, with {@link Feed#gone}. */
   static final int GONE = 10;
 
+  /** Says by how much the messages and values after it may be older than their ages say (X10). */
+  static final int SLACK = 11;
+
   /** A kept message's time left is rounded up to this. */
   static final long LIFE_STEP_US = 100 * MS;
+
+  private static final int SPARE_STEPS = 2;
 
   /** The last record may run over. */
   private static final int MAX_BYTES = 128 << 10;
@@ -72,6 +77,10 @@ final class Reply {
   private final Map<Credential, Integer> authors = new HashMap<>();
   private long lastPosition = -1;
   private boolean full;
+
+  /** The last that was said, in steps, where 0 means that there is no bound. */
+  private long slackSteps;
+
   private @Nullable FeedReply feeds;
 
   private Reply(Records records, Kept kept, Neighbour asker) {
@@ -157,6 +166,16 @@ final class Reply {
       part(new Writer(256).u8(AUTHOR).raw(author.encode()));
     }
     return authors.getOrDefault(author, 0);
+  }
+
+  /** Precedes what has so long left at most, and is surely fresh for so long. */
+  void noteFreshness(long leftUs, long freshUs) {
+    long steps = freshUs <= 0 ? 0 : Math.ceilDiv(leftUs - freshUs, LIFE_STEP_US) + 1;
+    // A bound that is a little too wide serves many, so it is seldom said.
+    if (steps > slackSteps || slackSteps > 2 * steps + (steps == 0 ? 0 : SPARE_STEPS)) {
+      slackSteps = steps == 0 ? 0 : steps + SPARE_STEPS;
+      part(new Writer(8).u8(SLACK).number(slackSteps));
+    }
   }
 
   boolean isFull() {

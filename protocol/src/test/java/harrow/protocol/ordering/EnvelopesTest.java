@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A dated message in a signed view (O7, O17). The forger is a member, so it has the view's key. */
 class EnvelopesTest {
   private static final int DATED = 8;
-  private static final Dating.Ages AGES = new Dating.Ages(5, 9);
+  private static final Dating.Ages AGES = new Dating.Ages(5, 9, 2);
 
   private final View.Context context = new Family().child.context();
   private final Identity ana = context.station().identity;

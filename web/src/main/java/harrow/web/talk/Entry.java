@@ -40,7 +40,10 @@ final class Entry implements Item {
     Speech speech = Speech.of(message.payload());
     Entry line = line(message.group(), key, message.from(), message.proved(), speech);
     line.fields.put("kept", true).put("at", message.received().toEpochMilli());
-    if (message.mayBeStale()) {
+    if (message.freshFor().isZero()) {
+      line.fields.put("mayHaveExpired", true);
+    }
+    if (message.late() || message.expiresIn().isZero()) {
       line.fields.put("lateFrom", message.sent().toEpochMilli());
     }
     message.key().ifPresent(subject -> line.fields.put("subject", subject));

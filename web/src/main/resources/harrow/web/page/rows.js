@@ -44,6 +44,7 @@ export function lineRow(line, typed, model, outbox) {
     attachment(line),
     body(line.subject === undefined ? line.text : `${line.subject} = ${line.text}`),
     line.replaced && el("p", "caution warn", "Replaced by a later line."),
+    line.mayHaveExpired && el("p", "caution warn", "It may have expired."),
     line.inConflict &&
       !line.replaced &&
       el("p", "caution warn", "Another line says otherwise, and either may be the later."),

@@ -42,6 +42,7 @@
  * @property {boolean} [kept]
  * @property {boolean} [fromLog] Whether the node held it before the server joined its group.
  * @property {string} [subject] The key under which it replaces its device's earlier line.
+ * @property {boolean} [mayHaveExpired] Its node cannot show that it has any time left.
  * @property {boolean} [inConflict] Another with its subject stands beside it.
  * @property {boolean} [replaced] Added by the page.
  * @property {string} [notKept] Why the node would not keep a line that was typed here.
