@@ -98,6 +98,24 @@ class PagedFeedsTest extends KeptCamp {
     assertThat(ids).allSatisfy(id -> assertThat(tally(ana, id).stored()).contains("bo"));
   }
 
+  @Test
+  void aClientsQuestionOutlastsThePaging() {
+    MessageId id = keepFiles(ana).getFirst();
+    camp.link(ana, bo);
+    camp.settle();
+    assertThat(tally(bo, id).waiting()).isEmpty();
+    meet(List.of(ana, bo, cy), List.of());
+    MessageId later = send(ana, "later").id("ana");
+    camp.link(bo, cy);
+    camp.settle();
+
+    assertThat(tally(bo, later).waiting()).containsExactly("cy");
+    turnToAnotherGroup(bo);
+    camp.settle();
+
+    assertThat(tally(bo, later).waiting()).isEmpty();
+  }
+
   /** A doubt lasts for one run only, so it is not in the feed's own note. */
   @Test
   void aDoubtAboutAHolderOutlastsThePaging() {

@@ -48,6 +48,7 @@ public final class Receipts {
   /** When to poll for one feed. */
   private static final class Schedule {
     final Spans wanted = new Spans();
+    boolean isAsked;
     long wantedUntilUs;
     long notBeforeUs;
     long dueUs;
@@ -116,21 +117,22 @@ public final class Receipts {
       }
     }
     if (!tally.waiting.isEmpty()) {
-      want(feed, id.seq(), id.seq(), INTEREST_US);
+      want(feed, id.seq(), id.seq(), INTEREST_US).isAsked = true;
       if (file != null && parts != null && file.parts() > 0) {
-        want(parts, 1, file.parts(), INTEREST_US);
+        want(parts, 1, file.parts(), INTEREST_US).isAsked = true;
       }
     }
     return tally;
   }
 
-  private void want(Feed feed, long first, long last, long forUs) {
+  private Schedule want(Feed feed, long first, long last, long forUs) {
     Schedule schedule = schedules.computeIfAbsent(feed, _ -> new Schedule());
     schedule.wantedUntilUs = Math.max(schedule.wantedUntilUs, posts.records.nowUs() + forUs);
     if (schedule.wanted.firstAbsent(first) <= last) {
       schedule.wanted.add(first, last);
       schedule.hurry();
     }
+    return schedule;
   }
 
   private Spans storedBy(Feed feed, String device) {
@@ -225,9 +227,11 @@ public final class Receipts {
     backlog.hurry();
   }
 
-  /** A client that still wants the receipts of such a feed asks again. */
+  /** Only a client's question keeps the polls for such a feed going by themselves. */
   void onPagedOut() {
-    schedules.keySet().removeIf(feed -> !posts.feeds.isInMemory(feed));
+    schedules
+        .entrySet()
+        .removeIf(each -> !each.getValue().isAsked && !posts.feeds.isInMemory(each.getKey()));
     unpolled.removeIf(feed -> !posts.feeds.isInMemory(feed));
   }
 
@@ -261,6 +265,7 @@ public final class Receipts {
     long nextUs = Math.min(unaskedUs, backlogUs);
     for (Map.Entry<Feed, Schedule> each : schedules.entrySet()) {
       Schedule schedule = each.getValue();
+      schedule.isAsked &= nowUs < schedule.wantedUntilUs;
       if (nowUs >= schedule.dueUs) {
         schedule.onPolled(poll(each.getKey(), schedule, nowUs), nowUs);
       }
