@@ -45,7 +45,7 @@ class DiskIT {
   }
 
   @Test
-  void aDamagedLogIsReportedOnAFullDiskToo() {
+  void aDamagedLogCostsNoSaveOnAFullDiskEither() {
     start("");
     String puts = put("k'$i'", "\"text\":\"v\"");
     assertThat(ask(put("early", "\"text\":\"v\""))).contains("stored");
@@ -56,11 +56,10 @@ class DiskIT {
             .formatted(STATE));
     ana.run("cat /dev/zero > /run/disk/filler || true");
     start("");
-    assertThat(watchAndPut()).contains("\"early\"", "is full");
-    ana.node.shows("saves are lost");
+    assertThat(watchAndPut()).contains("\"early\"", "\"k16\"", "is full");
   }
 
-  /** Beginning a log takes two syncs, so the fourth is that of a put. */
+  /** A commit syncs its log twice, so the fourth sync is that of a put. */
   @Test
   void aPutWhoseSyncFailsIsNotCalledRefused() {
     start("");

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * A database's file and its write-ahead log, while they are open. SQLite applies any log to any
  * file, and writes on into one that was replaced, so this checks that they are the ones meant.
  *
- * <p>Each log begins with a transaction that sets a new <i>mark</i> in the file's first page, as
+ * <p>Each log holds one transaction, which sets a new <i>mark</i> in the file's first page, as
  * its {@code application_id}. A mark's lower half is random, and its upper half is the lower half
  * of the one before. So a log fits the file on which it was begun, and that file once it has taken
  * the log in, and one other in 65,536.
@@ -34,8 +34,11 @@ final class DatabaseFiles {
   /** Offsets in SQLite's documented formats. */
   private static final int MARK_AT = 68;
 
-  private static final int FIRST_PAGE_NUMBER_AT = 32;
-  private static final int FIRST_PAGE_AT = 56;
+  private static final int SALT_AT = 16;
+  private static final int FIRST_FRAME_AT = 32;
+  private static final int FRAME_SALT_AT = 8;
+  private static final int FRAME_PAGE_AT = 24;
+  private static final int FRAME_BYTES = FRAME_PAGE_AT + OpenDatabase.PAGE_BYTES;
 
   private final Path file;
   private final Path log;
@@ -50,7 +53,6 @@ final class DatabaseFiles {
   private final Set<Integer> marks = new HashSet<>();
 
   private @Nullable Object logKey;
-  private long logBytes;
 
   /** Makes the file if there is none. SQLite gives its log the same permissions. */
   DatabaseFiles(Path file) throws IOException {
@@ -108,27 +110,42 @@ final class DatabaseFiles {
     int next = (mark << 16) | (1 + Math.floorMod(random, 0xffff));
     marks.retainAll(Set.of(mark));
     marks.add(next);
-    logBytes = 0;
     return next;
+  }
+
+  /** The file has taken that commit in, so a copy from before it is no longer ours. */
+  void onCheckpoint(int mark) {
+    marks.retainAll(Set.of(mark));
+  }
+
+  /** A commit that is in doubt leaves either of two. */
+  boolean mayHaveLeft(int mark) {
+    return marks.contains(mark);
   }
 
   int fileMark() throws IOException {
     return read(channel, MARK_AT).orElse(0);
   }
 
-  /** A log that is empty, or that another program began, has none. */
+  /** It is in the log's first copy of page 1. Frames with another salt are of an earlier log. */
   private Optional<Integer> logMark() throws IOException {
     try (FileChannel frames = FileChannel.open(log)) {
-      return read(frames, FIRST_PAGE_NUMBER_AT).equals(Optional.of(1))
-          ? read(frames, FIRST_PAGE_AT + MARK_AT)
-          : Optional.empty();
+      Optional<Integer> salt = read(frames, SALT_AT);
+      for (long at = FIRST_FRAME_AT;
+          salt.isPresent() && read(frames, at + FRAME_SALT_AT).equals(salt);
+          at += FRAME_BYTES) {
+        if (read(frames, at).equals(Optional.of(1))) {
+          return read(frames, at + FRAME_PAGE_AT + MARK_AT);
+        }
+      }
+      return Optional.empty();
     } catch (NoSuchFileException _) {
       return Optional.empty();
     }
   }
 
-  int lostCommits(int pageBytes) throws IOException {
-    return LogCheck.lostCommits(log, pageBytes);
+  int lostCommits() throws IOException {
+    return LogCheck.lostCommits(log, OpenDatabase.PAGE_BYTES);
   }
 
   /**
@@ -165,9 +182,7 @@ final class DatabaseFiles {
     if (logKey == null || !isInPlace(log, logKey)) {
       return false;
     }
-    long bytes = Files.size(log);
-    logBytes = Math.max(logBytes, bytes);
-    return bytes < logBytes || !logMark().map(marks::contains).orElse(true);
+    return !logMark().map(marks::contains).orElse(true);
   }
 
   long bytes() throws IOException {

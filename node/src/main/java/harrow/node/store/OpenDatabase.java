@@ -20,9 +20,12 @@ import org.sqlite.JDBC;
 import org.sqlite.SQLiteErrorCode;
 import org.sqlite.SQLiteException;
 
-/** One connection to the database, which lasts until anything fails. */
+/**
+ * One connection to the database, which lasts until anything fails. Each commit is copied from the
+ * log into the file before it counts, so nothing that was confirmed rests on the log (X11).
+ */
 final class OpenDatabase implements AutoCloseable {
-  private static final int PAGE_BYTES = 4096;
+  static final int PAGE_BYTES = 4096;
 
   /**
    * A deletion goes through the log too, so the file leaves this much of its disk free, or its own
@@ -38,7 +41,9 @@ final class OpenDatabase implements AutoCloseable {
           // With the lock held, the log needs no shared memory, so a full disk can still be read.
           "locking_mode = EXCLUSIVE",
           "journal_mode = WAL",
-          "synchronous = FULL",
+          // The checkpoint after each commit syncs the log, and then the file.
+          "synchronous = NORMAL",
+          "wal_autocheckpoint = 0",
           "secure_delete = ON",
           "temp_store = MEMORY",
           "cache_size = -" + (RESERVE_BYTES >> 10),
@@ -50,7 +55,6 @@ final class OpenDatabase implements AutoCloseable {
   private final LongSupplier random;
   private final Map<String, PreparedStatement> statements = new HashMap<>();
   private int foundMark;
-  private int mark;
   private int version;
   private boolean hasOwnLog;
   private boolean writing;
@@ -75,7 +79,7 @@ final class OpenDatabase implements AutoCloseable {
       if (files.setForeignLogAside().orElse(null) instanceof Path aside) {
         warn.accept("the log beside " + file + " was of another copy, and is now " + aside);
       }
-      int lost = files.lostCommits(PAGE_BYTES);
+      int lost = files.lostCommits();
       if (lost > 1) {
         warn.accept(
             "the log of the store "
@@ -96,7 +100,7 @@ final class OpenDatabase implements AutoCloseable {
     }
   }
 
-  private void setUp() throws IOException, SQLException {
+  private void setUp() throws SQLException {
     for (String setting : SETTINGS) {
       execute("PRAGMA " + setting);
     }
@@ -107,7 +111,6 @@ final class OpenDatabase implements AutoCloseable {
     }
 
     foundMark = (int) pragma("application_id");
-    mark = foundMark;
     if (tryNewLog() instanceof SQLException failure && version < Schema.OLDEST_READ_AS_IT_IS) {
       throw failure;
     }
@@ -116,36 +119,36 @@ final class OpenDatabase implements AutoCloseable {
 
   /** Whether it found the file as that earlier connection had left it. */
   boolean follows(OpenDatabase earlier) {
-    return foundMark == earlier.mark;
+    return earlier.files.mayHaveLeft(foundMark);
   }
 
   /**
    * No connection writes on in an earlier one's log. After a failed sync Linux may never write
    * those pages, and a loss of power would then take all that follows them.
    */
-  private @Nullable SQLException tryNewLog() throws IOException {
+  private @Nullable SQLException tryNewLog() {
     hasOwnLog = false;
     try {
-      // All unmarked files are alike, so the first mark goes into the file itself.
-      do {
-        // A log that begins empty only grows, so an earlier copy of it is known by its size.
-        execute("PRAGMA wal_checkpoint(TRUNCATE)");
-        int next = files.nextMark(random.getAsLong());
-        execute("PRAGMA application_id = " + next);
-        mark = next;
-      } while (mark >>> 16 == 0);
+      checkpoint(true);
+      // All unmarked files are alike, so the first mark goes into the file by itself.
+      if (files.fileMark() == 0) {
+        execute("BEGIN");
+        commit();
+      }
       if (version < Schema.VERSION) {
         execute("BEGIN");
         for (String statement : Schema.upgradeFrom(Math.max(0, version))) {
           execute(statement);
         }
-        execute("COMMIT");
+        commit();
         version = Schema.VERSION;
       }
       hasOwnLog = true;
       return null;
     } catch (SQLException e) {
       return e;
+    } catch (IOException e) {
+      return e.getCause() instanceof SQLException cause ? cause : new SQLException(e);
     }
   }
 
@@ -153,7 +156,7 @@ final class OpenDatabase implements AutoCloseable {
     return writing;
   }
 
-  void begin() throws IOException, SQLException {
+  void begin() throws SQLException {
     if (!writing) {
       unwritable = hasOwnLog ? null : tryNewLog();
       prepare("BEGIN").execute();
@@ -187,12 +190,24 @@ final class OpenDatabase implements AutoCloseable {
   }
 
   void commit() throws IOException, SQLException {
+    int mark = files.nextMark(random.getAsLong());
+    execute("PRAGMA application_id = " + mark);
     prepare("COMMIT").execute();
     writing = false;
-    // Once SQLite has copied the log into the file, it would begin the next without a mark.
-    if ((files.fileMark() == mark || isShortOfRoom()) && files.areOurs()) {
-      tryNewLog();
+    try {
+      // SQLite would copy the log into a backup that has been written over the file.
+      if (files.areOurs()) {
+        checkpoint(isShortOfRoom());
+        files.onCheckpoint(mark);
+      }
+    } catch (SQLException e) {
+      throw new IOException("a save could not be copied from its log: " + e.getMessage(), e);
     }
+  }
+
+  /** A log that is only reused keeps its room, and so is synced faster. */
+  private void checkpoint(boolean emptiesLog) throws SQLException {
+    execute("PRAGMA wal_checkpoint(%s)".formatted(emptiesLog ? "TRUNCATE" : "RESTART"));
   }
 
   /** If so the log gives its room back after each commit, so that the next has all the reserve. */

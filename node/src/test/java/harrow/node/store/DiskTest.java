@@ -12,7 +12,6 @@ import harrow.protocol.api.Priority;
 import harrow.protocol.store.Limits;
 import harrow.protocol.store.Refusal;
 import harrow.protocol.store.Will;
-import harrow.testing.OpenBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -257,30 +256,46 @@ class DiskTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aDamagedLogIsReportedAndATornOneIsNot(boolean isTorn) throws IOException {
-    Node node = crashAndSpoilTheLog(isTorn);
-    assertThat(node.values()).doesNotContainKey("e");
-    assertThat(node.warnings).hasSize(isTorn ? 0 : 1).allMatch(it -> it.contains("are lost"));
-  }
-
-  @Test
-  @OpenBug(id = "B962", failsWith = "a later save")
-  void aDamagedLogCostsOnlyTheSaveThatItTouches() throws IOException {
-    assertThat(crashAndSpoilTheLog(false).values()).as("a later save").containsKey("e");
-  }
-
-  private Node crashAndSpoilTheLog(boolean isTorn) throws IOException {
+  @ValueSource(ints = {0, 25, 50, 100})
+  void aDamagedLogCostsNoSave(int percent) throws IOException {
     Node node = camp.node("crashed");
     List.of("a", "b", "c", "d", "e").forEach(key -> node.put(key, "v"));
-    Path log = node.file().resolveSibling(node.file().getFileName() + "-wal");
+    Path log = Path.of(node.file() + "-wal");
     byte[] file = Files.readAllBytes(node.file());
     byte[] frames = Files.readAllBytes(log);
     node.kill();
+    frames[(frames.length - 1) * percent / 100] ^= 1;
+    Files.write(node.file(), file);
+    Files.write(log, frames);
+    node.start();
+
+    assertThat(node.values()).containsOnlyKeys("a", "b", "c", "d", "e");
+    assertThat(node.warnings).isEmpty();
+  }
+
+  /** Plain SQLite leaves several commits in its log, as the store's format 3 did. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEarlierFormatsDamagedLogIsReportedAndATornOneIsNot(boolean isTorn) throws Exception {
+    Node node = camp.node("crashed");
+    node.put("a", "v");
+    node.kill();
+    Path log = Path.of(node.file() + "-wal");
+    byte[] file = Files.readAllBytes(node.file());
+    byte[] frames;
+    try (Connection earlier = DriverManager.getConnection("jdbc:sqlite:" + node.file().toUri());
+        var statement = earlier.createStatement()) {
+      for (int i = 0; i < 5; i++) {
+        statement.execute("UPDATE time SET uptime_us = uptime_us + 1 WHERE id = 0");
+      }
+      frames = Files.readAllBytes(log);
+    }
     frames[isTorn ? frames.length - 1 : frames.length / 2] ^= 1;
     Files.write(node.file(), file);
     Files.write(log, frames);
     node.start();
-    return node;
+
+    assertThat(node.values()).containsOnlyKeys("a");
+    assertThat(node.warnings).hasSize(isTorn ? 0 : 1).allMatch(it -> it.contains("are lost"));
   }
 }
