@@ -85,6 +85,12 @@ final class NodeCommand implements Callable<Integer> {
   private @Nullable Path state;
 
   @Option(
+      names = "--abandon-store",
+      description =
+          "If the state has a store that these credentials cannot open, set it aside and start.")
+  private boolean abandonStore;
+
+  @Option(
       names = "--socket",
       paramLabel = "PATH",
       description = "The socket for clients. Default: one that they find by themselves.")
@@ -177,7 +183,7 @@ final class NodeCommand implements Callable<Integer> {
           "ok: %s would listen on %s, with its socket at %s and its state in %s%n",
           settings.identity().name(), settings.listen(), settings.socket(), settings.state());
     } else {
-      Node.run(settings, log);
+      Node.run(settings, abandonStore, log);
     }
     return 0;
   }

@@ -16,6 +16,7 @@ import harrow.node.socket.Self;
 import harrow.node.state.EarlierRuns;
 import harrow.node.state.StateDirectory;
 import harrow.node.store.MachineTime;
+import harrow.node.store.StoreDirectory;
 import harrow.node.store.StoreThread;
 import harrow.node.tcp.TcpPort;
 import harrow.node.udp.Interfaces;
@@ -43,17 +44,18 @@ public final class Node {
   /**
    * Runs a node on this thread.
    *
+   * @param abandonsStore whether to set aside any store that it would not use, and go on
    * @throws IOException if it cannot start, with one line that says why
    * @throws IllegalStateException if an invariant broke, after which nothing more was sent
    */
-  public static void run(Settings settings, Log log) throws IOException {
+  public static void run(Settings settings, boolean abandonsStore, Log log) throws IOException {
     try (Termination termination = Termination.install()) {
       warmUp(new EarlierRuns(settings.state(), settings.spares()));
-      run(settings, log, termination);
+      run(settings, abandonsStore, log, termination);
     }
   }
 
-  private static void run(Settings settings, Log log, Termination termination) throws IOException {
+  private static void run(Settings settings, boolean abandonsStore, Log log, Termination termination) throws IOException {
     Clock clock = new Clock();
     CompletableFuture<Loop> running = new CompletableFuture<>();
     try (StateDirectory state =
@@ -72,6 +74,7 @@ public final class Node {
             UdpPort.bind(settings.listen(), settings.zones(), interfaces, selector, log::warn);
         TcpPort tcp = new TcpPort(port -> running.join().drain(port));
         PeerNames names = new PeerNames(settings.peerNames(), settings.listen(), log::warn)) {
+      StoreDirectory.admit(settings.state(), settings.identity(), abandonsStore, log::warn);
       List<Address> peers =
           Stream.concat(settings.peers().stream(), names.first().stream())
               .filter(peer -> isAnother(peer, settings))

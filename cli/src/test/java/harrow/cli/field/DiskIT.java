@@ -141,7 +141,7 @@ class DiskIT {
     start("strace -f -qq -y -o syncs --seccomp-bpf -e trace=fsync,fdatasync");
 
     assertThat(ask(put("next", "\"text\":\"v\""))).contains("stored");
-    assertThat(ana.run("cat syncs").out()).contains(".db>", ".key>", ".key-copy>", "/store>");
+    assertThat(ana.run("cat syncs").out()).contains(".db>", "/store>");
   }
 
   private void start(String prefix) {

@@ -94,6 +94,24 @@ class EarlierFormatsIT {
   }
 
   @Test
+  void andThenNoOtherKeyOpensIt() {
+    Job node = start(field.cho, "keys", "cho").shows(" ready ");
+    assertThat(values(field.cho)).containsAllEntriesOf(VALUES);
+    field.cho.run("while ls state/cho/store | grep -q resealing; do sleep 0.1; done");
+    node.kill();
+    assertThat(field.cho.run("ls state/cho/store").out()).doesNotContain(".key");
+
+    String asDan = "harrow node --credentials keys/dan --state state/cho";
+    assertThat(field.cho.start(asDan).complaint()).contains("cannot open", "--abandon-store");
+    field.cho.start("exec " + asDan + " --abandon-store").shows(" ready ").kill();
+
+    field.cho.run(
+        "cd state/cho; rm -r store; mv abandoned-store-1 store; rm ../../keys/cho/inheritance");
+    start(field.cho, "keys", "cho").shows(" ready ");
+    assertThat(texts(log(field.cho))).containsAll(BEFORE_CHO_STOPPED);
+  }
+
+  @Test
   void aDeviceThatWasGivenANewKeyIsStillOwedItsMessages() {
     start(field.ana, "keys", "ana");
     start(field.cho, "keys", "cho").shows(" ready ");

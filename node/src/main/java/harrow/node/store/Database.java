@@ -38,6 +38,7 @@ final class Database {
   private final MachineTime time;
   private final Sealer sealer;
   private final Consumer<String> warn;
+  private final Runnable beforeCreating;
   private @Nullable OpenDatabase open;
 
   /** The last connection, unless its file is already known to have been replaced. */
@@ -56,7 +57,8 @@ final class Database {
    */
   private long epochUs;
 
-  Database(Path file, MachineTime time, Sealer sealer, Consumer<String> warn) {
+  Database(Path file, MachineTime time, Sealer sealer, Consumer<String> warn, Runnable beforeCreating) {
+    this.beforeCreating = beforeCreating;
     this.file = file;
     this.time = time;
     this.sealer = sealer;
@@ -237,6 +239,9 @@ final class Database {
   private OpenDatabase open() throws IOException, SQLException {
     if (open != null) {
       return open;
+    }
+    if (Files.notExists(file)) {
+      beforeCreating.run();
     }
     OpenDatabase opened = OpenDatabase.open(file, sealer::random, this::warnOfLog);
     exists = true;

@@ -6,8 +6,6 @@ import harrow.crypto.DirectorySync;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.DirectoryIteratorException;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -149,22 +147,11 @@ final class DatabaseFiles {
   }
 
   /**
-   * A restore syncs nothing, and the log is worthless without the file, its keys and their names.
+   * A restore syncs nothing, and the log is worthless without the file and its name.
    */
   void force() throws IOException {
     channel.force(true);
     Path directory = file.resolveSibling("");
-    try (DirectoryStream<Path> keys = Files.newDirectoryStream(directory, "*.key*")) {
-      for (Path key : keys) {
-        if (Files.isReadable(key)) {
-          try (FileChannel copy = FileChannel.open(key)) {
-            copy.force(true);
-          }
-        }
-      }
-    } catch (DirectoryIteratorException e) {
-      throw new IOException(e);
-    }
     DirectorySync.force(directory);
     DirectorySync.force(directory.resolve(".."));
   }

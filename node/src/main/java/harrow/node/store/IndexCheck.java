@@ -1,8 +1,6 @@
 package harrow.node.store;
 
 import harrow.protocol.store.StorageFailure;
-import java.sql.ResultSet;
-import java.sql.SQLException;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -11,13 +9,6 @@ import java.util.function.Consumer;
  * entry for the end of a range, so readers would pass the rest without a word.
  */
 record IndexCheck(Database database, Sealer sealer, Consumer<String> warn) {
-  /** Each gives a row's sealed bytes, and then the columns that the seal covers. */
-  private static final List<String> SEALED_ROWS =
-      List.of(
-          "SELECT sealed, grp, feed, seq, due_us FROM posts NOT INDEXED",
-          "SELECT sealed, grp, rest, author, born_us FROM records NOT INDEXED",
-          "SELECT sealed, grp, kind, id FROM notes NOT INDEXED");
-
   /** No transaction may be open. */
   void run() {
     if (!isSound()) {
@@ -39,7 +30,7 @@ record IndexCheck(Database database, Sealer sealer, Consumer<String> warn) {
   private String rebuild() {
     try {
       // If a row is what is damaged, only its index still knows where it belongs.
-      if (SEALED_ROWS.stream().noneMatch(sql -> database.list(sql, this::opens).contains(false))) {
+      if (Schema.SEALED.stream().filter(IndexCheck::hasIndex).allMatch(this::opens)) {
         database.update("REINDEX");
         database.commit();
       }
@@ -52,11 +43,13 @@ record IndexCheck(Database database, Sealer sealer, Consumer<String> warn) {
     }
   }
 
-  private boolean opens(ResultSet row) throws SQLException {
-    long[] place = new long[row.getMetaData().getColumnCount() - 1];
-    for (int i = 0; i < place.length; i++) {
-      place[i] = row.getLong(i + 2);
-    }
-    return sealer.open(row.getBytes(1), place) != null;
+  private static boolean hasIndex(Schema.Sealed rows) {
+    return !rows.place().equals("id");
+  }
+
+  private boolean opens(Schema.Sealed rows) {
+    return !database
+        .list(rows.select(), row -> sealer.open(row.getBytes(2), rows.placeOf(row)) != null)
+        .contains(false);
   }
 }

@@ -1,6 +1,8 @@
 package harrow.node.store;
 
 import harrow.protocol.store.RecordKind;
+import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -72,6 +74,29 @@ final class Schema {
 
   private static final List<String> UPGRADE_TO_4 =
       List.of("CREATE INDEX IF NOT EXISTS by_key ON records (grp, rest)");
+
+  /** A table with a column {@code sealed}, and the columns that each row's seal covers. */
+  record Sealed(String table, String place) {
+    String select() {
+      return "SELECT rowid, sealed, " + place + " FROM " + table + " NOT INDEXED";
+    }
+
+    long[] placeOf(ResultSet selected) throws SQLException {
+      long[] columns = new long[selected.getMetaData().getColumnCount() - 2];
+      for (int i = 0; i < columns.length; i++) {
+        columns[i] = selected.getLong(i + 3);
+      }
+      return columns;
+    }
+  }
+
+  static final List<Sealed> SEALED =
+      List.of(
+          new Sealed("groups", "id"),
+          new Sealed("authors", "id"),
+          new Sealed("notes", "grp, kind, id"),
+          new Sealed("records", "grp, rest, author, born_us"),
+          new Sealed("posts", "grp, feed, seq, due_us"));
 
   /** What brings a file from that version, which is 0 for a new one, to the present. */
   static List<String> upgradeFrom(int version) {

@@ -1,10 +1,7 @@
 package harrow.node.store;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import harrow.crypto.Aead;
 import harrow.crypto.Entropy;
-import harrow.crypto.Identity;
 import harrow.crypto.Secret;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -18,16 +15,17 @@ final class Sealer {
 
   private final Secret secret;
   private final Aead aead;
+
+  /** It opens the rows that the {@link Resealer} has yet to reach. */
+  private final @Nullable Aead earlier;
+
   private final Entropy entropy;
 
-  /** It erases the secret. */
-  Sealer(Identity identity, Secret device, Entropy entropy) {
+  Sealer(StoreFile file, Entropy entropy) {
     this.entropy = entropy;
-    secret = device.derive("store", identity.authority().fingerprint().getBytes(UTF_8));
-    device.erase();
-    Secret key = secret.derive("store cipher");
-    aead = new Aead(key);
-    key.erase();
+    secret = file.secrets().numbering();
+    earlier = file.secrets().earlierCipher().orElse(null);
+    aead = file.isConverted() || earlier == null ? file.secrets().cipher() : earlier;
   }
 
   long random() {
@@ -66,6 +64,14 @@ final class Sealer {
 
   /** Returns null if the bytes or their place are damaged. */
   byte @Nullable [] open(byte @Nullable [] sealed, long... place) {
+    return open(aead, sealed, place) instanceof byte[] plain ? plain : openEarlier(sealed, place);
+  }
+
+  byte @Nullable [] openEarlier(byte @Nullable [] sealed, long... place) {
+    return earlier == null ? null : open(earlier, sealed, place);
+  }
+
+  private static byte @Nullable [] open(Aead aead, byte @Nullable [] sealed, long[] place) {
     if (sealed == null || sealed.length < NONCE_BYTES + Aead.TAG_BYTES) {
       return null;
     }

@@ -1,5 +1,6 @@
 package harrow.node.store;
 
+import static harrow.protocol.station.Agenda.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import harrow.crypto.Entropy;
@@ -8,17 +9,17 @@ import harrow.protocol.store.Ancestry;
 import harrow.protocol.store.GroupStorage;
 import harrow.protocol.store.Storage;
 import harrow.protocol.store.StorageFailure;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Consumer;
 
 /** A node's records in one encrypted SQLite file. One thread uses it. */
 public final class SqliteStorage implements Storage, AutoCloseable {
+  private static final long RESEAL_AGAIN_US = 60 * SECOND;
+
   final Database database;
-  private final KeyFiles keyFiles;
+  private final StoreDirectory stores;
+  private final Resealer resealer;
   private final Sealer sealer;
   private final StoredAuthors authors;
   private final EndedClaims ended;
@@ -27,20 +28,17 @@ public final class SqliteStorage implements Storage, AutoCloseable {
   private long writer;
   private long writersFile = -1;
   private boolean hasPurged;
-  private long checkedReplacements = -1;
+  private long resealUs;
 
-  /**
-   * The file is named after its key. So a node that is started with another device's credentials
-   * begins an empty store, and leaves this one as it is.
-   */
   public SqliteStorage(
       Path directory, Identity identity, Entropy entropy, MachineTime time, Consumer<String> warn) {
     this.time = time;
     this.warn = warn;
-    keyFiles = new KeyFiles(directory, identity);
-    sealer = new Sealer(identity, keyFiles.secret, entropy);
-    String name = HexFormat.of().toHexDigits(sealer.idOf("file", new byte[0])) + ".db";
-    database = new Database(directory.toAbsolutePath().resolve(name), time, sealer, warn);
+    stores = new StoreDirectory(directory, identity);
+    StoreFile file = stores.open();
+    sealer = new Sealer(file, entropy);
+    database = new Database(file.path(), time, sealer, warn, this::checkNoOtherHasCome);
+    resealer = new Resealer(file, database, sealer);
     ended = new EndedClaims(database.file());
     authors = new StoredAuthors(database, sealer, identity.authority());
   }
@@ -57,7 +55,6 @@ public final class SqliteStorage implements Storage, AutoCloseable {
 
   @Override
   public List<String> groups() {
-    checkKey();
     return database.list(
         "SELECT id, sealed FROM groups",
         row ->
@@ -101,40 +98,28 @@ public final class SqliteStorage implements Storage, AutoCloseable {
 
   @Override
   public void commit() {
-    checkKey();
-    boolean writes = database.isWriting();
     database.commit();
     ended.onCommit();
-    if (writes) {
-      keyFiles.save();
+  }
+
+  /** A restore, or a disk that is mounted late, may bring this device's store under another name. */
+  private void checkNoOtherHasCome() {
+    if (stores.find().orElse(null) instanceof StoreFile found
+        && !found.path().equals(database.file())) {
+      throw new StorageFailure(
+          "the store " + found.path() + " has come since the start; restart this node", null);
     }
   }
 
-  private void warnOfOtherStores() {
-    Path own = database.file();
-    if (own.resolveSibling("").toFile().list() instanceof String[] names) {
-      Arrays.stream(names)
-          .filter(name -> name.matches("\\p{XDigit}{16}\\.db") && !own.endsWith(name))
-          .forEach(name ->
-              warn.accept(
-                  own.resolveSibling(name)
-                      + " is sealed under another key, so its messages and values are NOT in use."
-                      + " To keep them, issue the earlier key again, as docs/enrolment.md says."
-                      + " Otherwise delete that file"));
-    }
-  }
-
-  private void checkKey() {
-    if (checkedReplacements != database.replacements()) {
-      keyFiles.check();
-      if (Files.exists(database.file())) {
-        // An earlier version may have made it, and this run may write nothing.
-        keyFiles.save();
-      }
-      if (checkedReplacements < 0) {
-        warnOfOtherStores();
-      }
-      checkedReplacements = database.replacements();
+  /** Does some of the {@link Resealer}'s work, and returns whether to be called again at once. */
+  boolean resealSome() {
+    try {
+      return nowUs() >= resealUs && resealer.advance();
+    } catch (StorageFailure failure) {
+      warn.accept("earlier saves are still under their earlier key: " + failure.getMessage());
+      resealUs = nowUs() + RESEAL_AGAIN_US;
+      rollBack();
+      return false;
     }
   }
 

@@ -71,7 +71,7 @@ public final class StoreThread implements Store, AutoCloseable {
       Supplier<MachineTime> time,
       Runnable wake,
       Consumer<String> warn) {
-    directory = state.resolve("store");
+    directory = StoreDirectory.in(state);
     this.identity = identity;
     this.time = time;
     this.wake = wake;
@@ -166,6 +166,7 @@ public final class StoreThread implements Store, AutoCloseable {
         }
         dueUs = replicas.advance();
         wakeIfNeeded();
+        dueUs = !closed && storage.resealSome() ? 0 : dueUs;
         heap.trim();
         if (storage.nowUs() >= keepTimeUs) {
           storage.keepTime();
