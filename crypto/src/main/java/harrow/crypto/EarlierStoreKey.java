@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** Reads the key files in which a store of format 3 has its secret. Nothing writes them any more. */
+/**
+ * Reads the key files in which a store of format 3 has its secret. Nothing writes them any more.
+ */
 public final class EarlierStoreKey {
   private final Secret wrapping;
 
@@ -22,7 +24,9 @@ public final class EarlierStoreKey {
         .toList();
   }
 
-  /** Whether it holds that secret, under whatever key. Each begins with the secret's fingerprint. */
+  /**
+   * Whether it holds that secret, under whatever key. Each begins with the secret's fingerprint.
+   */
   public static boolean wraps(byte[] wrapped, Secret secret) {
     return Arrays.equals(Arrays.copyOf(wrapped, Hash.BYTES), secret.fingerprint("store key"));
   }

@@ -133,7 +133,7 @@ public final class Identity {
     return key.dhSecret().copy();
   }
 
-  /** The secret from which the keys of this device's store are derived. It opens nothing else. */
+  /** The secret of a store that an earlier version began under this key. It opens nothing else. */
   public Secret storageSecret() {
     return key.seed().derive("device storage key");
   }

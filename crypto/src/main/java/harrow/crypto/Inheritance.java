@@ -5,16 +5,16 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/** What opens the stores of a device's earlier keys, the latest first. See {@link StoreKey}. */
+/**
+ * What earlier versions gave a new key, to open its device's store. See {@link EarlierStoreKey}.
+ */
 public record Inheritance(List<Secret> secrets) {
   static final Inheritance NONE = new Inheritance(List.of());
 
   private static final String FILE = "inheritance";
   private static final String KIND = "inheritance-1";
 
-  /**
-   * There is none if the file is damaged, or another key's. The node warns of any store so lost.
-   */
+  /** There is none if the file is damaged, or another key's. The node then refuses to start. */
   static Inheritance load(Path directory, DeviceKey key) {
     byte[] sealed;
     try {

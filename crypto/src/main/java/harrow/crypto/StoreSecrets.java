@@ -28,8 +28,7 @@ public final class StoreSecrets {
 
   /** Those of a store that this version begins. */
   public static StoreSecrets of(Identity device) {
-    return new StoreSecrets(
-        device.key().seed().derive("store secret", authorityOf(device)), null);
+    return new StoreSecrets(device.key().seed().derive("store secret", authorityOf(device)), null);
   }
 
   /** Those of an earlier version's store, which was under that secret, once it is converted. */

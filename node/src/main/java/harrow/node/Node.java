@@ -55,7 +55,9 @@ public final class Node {
     }
   }
 
-  private static void run(Settings settings, boolean abandonsStore, Log log, Termination termination) throws IOException {
+  private static void run(
+      Settings settings, boolean abandonsStore, Log log, Termination termination)
+      throws IOException {
     Clock clock = new Clock();
     CompletableFuture<Loop> running = new CompletableFuture<>();
     try (StateDirectory state =

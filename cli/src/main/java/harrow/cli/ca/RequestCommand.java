@@ -74,7 +74,7 @@ final class RequestCommand implements Callable<Integer> {
   }
 
   private static DeviceKey newKeyIn(Path directory) throws IOException {
-    DeviceKey key = DeviceKey.createOnDevice(Entropy.system());
+    DeviceKey key = DeviceKey.create(Entropy.system());
     Enrolment.requireVacant(directory);
     CredentialFiles.saveDeviceKey(directory, key);
     return key;

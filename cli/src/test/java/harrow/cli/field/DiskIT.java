@@ -56,7 +56,8 @@ class DiskIT {
             .formatted(STATE));
     ana.run("cat /dev/zero > /run/disk/filler || true");
     start("");
-    assertThat(watchAndPut()).contains("\"early\"", "\"k16\"", "is full");
+    assertThat(watchAndPut()).contains("\"early\"", "\"k16\"");
+    assertThat(ask(put("large", "\"text\":\"'$(printf %060000d 0)'\""))).contains("is full");
   }
 
   /** A commit syncs its log twice, so the fourth sync is that of a put. */

@@ -94,7 +94,7 @@ class EarlierFormatsIT {
   }
 
   @Test
-  void andThenNoOtherKeyOpensIt() {
+  void andThenNoOtherKeyOpensIt() throws IOException {
     Job node = start(field.cho, "keys", "cho").shows(" ready ");
     assertThat(values(field.cho)).containsAllEntriesOf(VALUES);
     field.cho.run("while ls state/cho/store | grep -q resealing; do sleep 0.1; done");

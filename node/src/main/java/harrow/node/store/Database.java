@@ -57,7 +57,8 @@ final class Database {
    */
   private long epochUs;
 
-  Database(Path file, MachineTime time, Sealer sealer, Consumer<String> warn, Runnable beforeCreating) {
+  Database(
+      Path file, MachineTime time, Sealer sealer, Consumer<String> warn, Runnable beforeCreating) {
     this.beforeCreating = beforeCreating;
     this.file = file;
     this.time = time;

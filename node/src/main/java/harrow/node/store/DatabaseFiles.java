@@ -23,10 +23,10 @@ import org.jspecify.annotations.Nullable;
  * A database's file and its write-ahead log, while they are open. SQLite applies any log to any
  * file, and writes on into one that was replaced, so this checks that they are the ones meant.
  *
- * <p>Each log holds one transaction, which sets a new <i>mark</i> in the file's first page, as
- * its {@code application_id}. A mark's lower half is random, and its upper half is the lower half
- * of the one before. So a log fits the file on which it was begun, and that file once it has taken
- * the log in, and one other in 65,536.
+ * <p>Each log holds one transaction, which sets a new <i>mark</i> in the file's first page, as its
+ * {@code application_id}. A mark's lower half is random, and its upper half is the lower half of
+ * the one before. So a log fits the file on which it was begun, and that file once it has taken the
+ * log in, and one other in 65,536.
  */
 final class DatabaseFiles {
   /** Offsets in SQLite's documented formats. */
@@ -146,9 +146,7 @@ final class DatabaseFiles {
     return LogCheck.lostCommits(log, OpenDatabase.PAGE_BYTES);
   }
 
-  /**
-   * A restore syncs nothing, and the log is worthless without the file and its name.
-   */
+  /** A restore syncs nothing, and the log is worthless without the file and its name. */
   void force() throws IOException {
     channel.force(true);
     Path directory = file.resolveSibling("");

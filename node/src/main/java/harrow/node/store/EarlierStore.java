@@ -42,7 +42,7 @@ record EarlierStore(Path directory, Identity device) {
     return KEY_SUFFIXES.stream().map(suffix -> directory.resolve(key.name() + suffix));
   }
 
-  private StoreFile fileUnder(Secret secret) {
+  StoreFile fileUnder(Secret secret) {
     StoreSecrets secrets = StoreSecrets.after(device, secret);
     long id = ByteBuffer.wrap(secrets.numbering().authenticate("file", new byte[0])).getLong();
     return new StoreFile(

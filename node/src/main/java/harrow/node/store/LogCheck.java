@@ -12,8 +12,9 @@ import java.util.Set;
 
 /**
  * Finds the commits of a write-ahead log that SQLite will pass over, since it takes the first
- * damaged frame for the end. Only a log of the store's format 3 or earlier has several. It only reads, so it works on a full or read-only disk too. The
- * offsets and the checksum are those of SQLite's documented format.
+ * damaged frame for the end. Only a log of the store's format 3 or earlier has several. It only
+ * reads, so it works on a full or read-only disk too. The offsets and the checksum are those of
+ * SQLite's documented format.
  */
 final class LogCheck {
   private static final int HEADER_BYTES = 32;

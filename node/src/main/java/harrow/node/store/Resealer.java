@@ -89,7 +89,8 @@ final class Resealer {
         };
     database.query(sealed.select() + " WHERE rowid >= ? ORDER BY rowid", batch, fromRow);
     batch.rows.forEach((rowid, bytes) ->
-        database.update("UPDATE " + sealed.table() + " SET sealed = ? WHERE rowid = ?", bytes, rowid));
+        database.update(
+            "UPDATE " + sealed.table() + " SET sealed = ? WHERE rowid = ?", bytes, rowid));
     database.commit();
     boolean hasMore = batch.isFull() && batch.lastRow < Long.MAX_VALUE;
     fromRow = hasMore ? batch.lastRow + 1 : Long.MIN_VALUE;

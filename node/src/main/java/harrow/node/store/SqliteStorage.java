@@ -102,7 +102,9 @@ public final class SqliteStorage implements Storage, AutoCloseable {
     ended.onCommit();
   }
 
-  /** A restore, or a disk that is mounted late, may bring this device's store under another name. */
+  /**
+   * A restore, or a disk that is mounted late, may bring this device's store under another name.
+   */
   private void checkNoOtherHasCome() {
     if (stores.find().orElse(null) instanceof StoreFile found
         && !found.path().equals(database.file())) {

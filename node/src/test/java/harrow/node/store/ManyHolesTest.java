@@ -44,7 +44,12 @@ class ManyHolesTest extends KeptCamp {
       node.kill();
       String name = "format-2-" + node.identity.name() + ".db.gz";
       try (InputStream in = new GZIPInputStream(getClass().getResourceAsStream(name))) {
-        Files.write(node.file(), in.readAllBytes());
+        Files.delete(node.file());
+        Files.write(
+            new EarlierStore(node.home, node.identity)
+                .fileUnder(node.identity.storageSecret())
+                .path(),
+            in.readAllBytes());
       }
       node.reboot();
     }

@@ -5,14 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import harrow.crypto.CertificateAuthority;
 import harrow.crypto.Identity;
-import harrow.crypto.StoreSecrets;
 import harrow.node.store.Camp.Node;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -36,10 +33,8 @@ class StoreKeyTest extends KeptCamp {
     for (Path file : StoreDirectory.filesIn(ana.home).toList()) {
       Files.delete(file);
     }
-    StoreSecrets secrets = StoreSecrets.after(ana.identity, ana.identity.storageSecret());
-    long id = ByteBuffer.wrap(secrets.numbering().authenticate("file", new byte[0])).getLong();
-    earlier = new StoreFile(ana.home.resolve(HexFormat.of().toHexDigits(id) + ".db"), secrets, false);
-    converted = StoreFile.in(ana.home, secrets);
+    earlier = new EarlierStore(ana.home, ana.identity).fileUnder(ana.identity.storageSecret());
+    converted = StoreFile.in(ana.home, earlier.secrets());
     Files.createDirectories(Resealer.markOf(converted));
     Files.createFile(earlier.path());
     ana.start();
