@@ -22,6 +22,8 @@ import harrow.protocol.wire.MalformedException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /** Holds a node's registers, and keeps them and its credentials from one run to the next (G7). */
@@ -54,6 +56,10 @@ public final class Registrar implements Service {
     final CrossCheck crossCheck;
     final Unfinished unfinished;
     final LastMembership last = new LastMembership(station.agenda);
+
+    /** The devices that were last told that their leave stands here. */
+    final Set<String> toldOfLeave = new TreeSet<>();
+
     boolean hadJoined;
     long savedVersion;
     long savedJoinTimes;
@@ -256,12 +262,34 @@ public final class Registrar implements Service {
     require(from.mayJoin(resign.group()) && leave.device().equals(from.name()), "another's leave");
     if (byGroup.get(resign.group()) instanceof Kept kept) {
       require(kept.register.offer(leave) != Register.Verdict.FORGED, "a false leave");
-      if (kept.register.hasMembership()
-          && kept.register.find(from.name()) instanceof Registration held
-          && !from.isFlooded()) {
-        new Noted(resign.group(), held.encoded(), kept.register.heldUs(from.name()) / Agenda.MS)
-            .sendTo(from);
+      if (tellWhatStands(kept, from)) {
         kept.disputes.challenge(from);
+      }
+    }
+  }
+
+  /** Returns whether that peer has been told of its own registration. */
+  private boolean tellWhatStands(Kept kept, Link device) {
+    Register register = kept.register;
+    if (!register.hasMembership()
+        || !(register.find(device.name()) instanceof Registration held)
+        || device.isFlooded()) {
+      return false;
+    }
+    long heldMs = register.heldUs(device.name()) / Agenda.MS;
+    new Noted(register.group, held.encoded(), heldMs).sendTo(device);
+    var _ = held.isJoin() ? kept.toldOfLeave.remove(device.name()) : kept.toldOfLeave.add(device.name());
+    return true;
+  }
+
+  /** A leave from an old disk can lose to a join that this node learns of only later (G8). */
+  private void takeBackNotes(Kept kept) {
+    for (String device : List.copyOf(kept.toldOfLeave)) {
+      if (kept.register.find(device) instanceof Registration held
+          && held.isJoin()
+          && links.find(device) instanceof Link link
+          && link.isInUse()) {
+        var _ = tellWhatStands(kept, link);
       }
     }
   }
@@ -289,6 +317,7 @@ public final class Registrar implements Service {
       otherVersions.poll();
       endLostGrants();
       for (Kept kept : byGroup.values()) {
+        takeBackNotes(kept);
         if (kept.own.hasNews()) {
           kept.own.review();
           kept.own.announce(links);

@@ -271,7 +271,7 @@ class OutlastingTest {
   /** The disk would look the same if it were a snapshot from before that join. */
   @Test
   void aLeaveThatARebootHasLeftUndatedGivesWayAndSaysSo() {
-    Host dan = leaveUnheardFromAnEmptiedDisk();
+    Host dan = leaveUnheardFromAnEmptiedDisk(arrive("dan", "far"));
     dan.reboot(dan.disk());
     mesh.heal();
     mesh.runFor(30 * SECOND);
@@ -287,7 +287,7 @@ class OutlastingTest {
   /** The join that the members hold is older than the leave, but has been confirmed since. */
   @Test
   void aLeaveThatNobodyHeardIsNotRepeatedOverAJoinThatFollowedIt() {
-    Host dan = leaveUnheardFromAnEmptiedDisk();
+    Host dan = leaveUnheardFromAnEmptiedDisk(arrive("dan", "far"));
     Memory snapshot = dan.disk();
     hosts.add(dan.join(GROUP));
     mesh.heal();
@@ -314,9 +314,29 @@ class OutlastingTest {
     assertThat(dan.overruled()).containsExactly(GROUP);
   }
 
-  /** The members hold a join whose number is beyond that of the leave. */
-  private Host leaveUnheardFromAnEmptiedDisk() {
+  @Test
+  void aMemberThatNotedALeaveTellsItsDeviceOfAJoinThatOutnumbersIt() {
+    Host cho = arrive("cho", "far");
     Host dan = arrive("dan", "far");
+    hosts.remove(cho);
+    cho.freeze(true);
+    settle();
+    leaveUnheardFromAnEmptiedDisk(dan);
+    mesh.split(List.of(first));
+    cho.freeze(false);
+    mesh.runFor(30 * SECOND);
+    assertThat(dan.resign(GROUP)).containsExactly("cho");
+
+    mesh.heal();
+    mesh.sever(dan, first);
+    hosts.add(cho);
+    settle();
+    mesh.runFor(30 * SECOND);
+    assertThat(absenceAt(first).missing()).isEmpty();
+  }
+
+  /** The members hold a join whose number is beyond that of the leave. */
+  private Host leaveUnheardFromAnEmptiedDisk(Host dan) {
     for (int turn = 0; turn < 2; turn++) {
       dan.resign(GROUP);
       mesh.runFor(6 * SECOND);
