@@ -278,7 +278,10 @@ public final class Registrar implements Service {
     }
     long heldMs = register.heldUs(device.name()) / Agenda.MS;
     new Noted(register.group, held.encoded(), heldMs).sendTo(device);
-    var _ = held.isJoin() ? kept.toldOfLeave.remove(device.name()) : kept.toldOfLeave.add(device.name());
+    var _ =
+        held.isJoin()
+            ? kept.toldOfLeave.remove(device.name())
+            : kept.toldOfLeave.add(device.name());
     return true;
   }
 
