@@ -64,6 +64,14 @@ final class NodeCommand implements Callable<Integer> {
           "This site pays for each byte, so keep its idle links quiet. Give it to every node of the site.")
   private boolean metered;
 
+  // Off by default, since it tells relays the device's grants, groups and site. Turn it on for a
+  // device without a pass that cannot be issued again yet. See journal/hidden-groups.md.
+  @Option(
+      names = "--show-grants",
+      description =
+          "If this device has no pass, use relays and public addresses anyway. Relays then learn its groups and site.")
+  private boolean showGrants;
+
   @Option(
       names = "--site",
       paramLabel = "NAME",
@@ -171,6 +179,7 @@ final class NodeCommand implements Callable<Integer> {
             uplink,
             relay,
             metered,
+            showGrants,
             keepChat);
     Settings settings = Settings.check(config == null ? flags : flags.or(ConfigFile.read(config)));
     settings.checkPeerFamilies(log::warn);

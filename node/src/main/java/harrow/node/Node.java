@@ -180,7 +180,8 @@ public final class Node {
             settings.uplink(),
             settings.relay(),
             settings.metered(),
-            timeOf(clock).asBoot());
+            timeOf(clock).asBoot(),
+            settings.showGrants());
     Engine engine = new Engine(own, memory, Entropy.system(), world, nowUs);
     Set<String> taken = Set.copyOf(engine.status(nowUs).revoked());
     long lost =

@@ -109,6 +109,7 @@ final class Dispatcher implements Links.Listener {
           MalformedException.require(link.mayJoin(frame.group()), "not granted");
           groups.onGroupFrame(link, frame);
         }
+        case NodeFrame frame -> onNodeFrame(link, frame.asBetween(link));
         case Frame frame -> onNodeFrame(link, frame);
       }
     } catch (MalformedException e) {

@@ -48,6 +48,7 @@ public final class Engine implements Protocol {
    * @param uplink what the operator has declared of the site's uplink, if anything
    * @param relay whether it passes on other devices' datagrams, and joins no group
    * @param metered whether the operator pays for each byte that crosses the site's uplink
+   * @param showsGrants whether a device without a pass may show its credential to relays
    */
   public record Settings(
       Identity identity,
@@ -59,7 +60,8 @@ public final class Engine implements Protocol {
       UplinkRate uplink,
       boolean relay,
       boolean metered,
-      Boot boot) {
+      Boot boot,
+      boolean showsGrants) {
     public Settings(
         Identity identity,
         Address listen,
@@ -80,7 +82,7 @@ public final class Engine implements Protocol {
           uplink,
           relay,
           metered,
-          Boot.UNKNOWN);
+          Boot.UNKNOWN, false);
     }
 
     public Settings(
@@ -115,17 +117,22 @@ public final class Engine implements Protocol {
 
     public Settings asRelay(boolean on) {
       return new Settings(
-          identity, listen, site, seeds, signedGroups, unresolved, uplink, on, metered, boot);
+          identity, listen, site, seeds, signedGroups, unresolved, uplink, on, metered, boot, showsGrants);
     }
 
     public Settings asMetered(boolean on) {
       return new Settings(
-          identity, listen, site, seeds, signedGroups, unresolved, uplink, relay, on, boot);
+          identity, listen, site, seeds, signedGroups, unresolved, uplink, relay, on, boot, showsGrants);
     }
 
     public Settings during(Boot present) {
       return new Settings(
-          identity, listen, site, seeds, signedGroups, unresolved, uplink, relay, metered, present);
+          identity, listen, site, seeds, signedGroups, unresolved, uplink, relay, metered, present, showsGrants);
+    }
+
+    public Settings showingGrants(boolean on) {
+      return new Settings(
+          identity, listen, site, seeds, signedGroups, unresolved, uplink, relay, metered, boot, on);
     }
   }
 
@@ -162,6 +169,7 @@ public final class Engine implements Protocol {
     station = new Station(settings.identity, contact, entropy, effects, nowUs);
     station.isRelay = settings.relay;
     station.isMetered = settings.metered;
+    station.showsGrants = settings.showsGrants;
     station.boot = settings.boot;
     persistence = new Persistence(station, settings.seeds, memory);
     List<Address> peers = persistence.peersBut(settings.listen);

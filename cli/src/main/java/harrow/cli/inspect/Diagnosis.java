@@ -8,7 +8,7 @@ import java.util.regex.Pattern;
  * Whether this node can talk with a peer, and if not, what to do.
  *
  * @param verdict ok, indirect, twin, name_in_use, no_answer, one_way, other_authority,
- *     other_version, revoked, refuses_us or not_granted
+ *     other_version, revoked, refuses_us, needs_pass or not_granted
  */
 record Diagnosis(
     String name,
@@ -89,6 +89,11 @@ record Diagnosis(
               peer,
               "refuses_us",
               "it says that THIS node's credential was revoked; enrol this one anew");
+      case "needs_pass" ->
+          about(
+              peer,
+              "needs_pass",
+              "it is a relay or may be one, and THIS device has no pass to keep its groups from it; issue this one again, or start it with --show-grants");
       case "name_in_use" ->
           about(
               peer,

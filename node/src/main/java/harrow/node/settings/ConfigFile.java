@@ -54,6 +54,7 @@ public final class ConfigFile {
             text("uplink"),
             flag("relay"),
             flag("metered"),
+            flag("show_grants"),
             list("keep_chat"));
     for (var entry : table.properties()) {
       if (!known.contains(entry.getKey())) {

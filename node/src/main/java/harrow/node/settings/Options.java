@@ -18,6 +18,7 @@ public record Options(
     @Nullable String uplink,
     boolean relay,
     boolean metered,
+    boolean showGrants,
     List<String> keepChat) {
 
   /** These, and the other's wherever these are silent. */
@@ -35,6 +36,7 @@ public record Options(
         uplink != null ? uplink : other.uplink,
         relay || other.relay,
         metered || other.metered,
+        showGrants || other.showGrants,
         !keepChat.isEmpty() ? keepChat : other.keepChat);
   }
 }

@@ -51,6 +51,7 @@ public record Settings(
     UplinkRate uplink,
     boolean relay,
     boolean metered,
+    boolean showGrants,
     KeptChats keptChats) {
   /** A rate as tc writes it. */
   private static final Pattern RATE =
@@ -99,6 +100,7 @@ public record Settings(
         uplink(options.uplink()),
         options.relay(),
         options.metered(),
+        options.showGrants(),
         KeptChats.parse(options.keepChat()));
   }
 

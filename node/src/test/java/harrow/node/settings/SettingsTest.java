@@ -51,6 +51,7 @@ class SettingsTest {
             null,
             false,
             false,
+            false,
             List.of());
 
     assertThatThrownBy(() -> Settings.check(options)).hasMessageContaining("not an address");
@@ -90,6 +91,7 @@ class SettingsTest {
             List.of(),
             null,
             null,
+            false,
             false,
             false,
             List.of()));

@@ -134,6 +134,8 @@ public record Status(
     /** It speaks another version of the wire protocol. */
     OTHER_VERSION,
     REVOKED,
+    /** It is a relay or may be one, and this device has no pass to keep its grants from it. */
+    NEEDS_PASS,
     /** It says that this node is revoked. */
     REFUSES_US,
     /** It says that another running device has this node's name. */

@@ -37,9 +37,6 @@ public sealed interface Frame
         || this instanceof TreeFrame.Latecomer
         || this instanceof TreeFrame.Seek
         || this instanceof TreeFrame.Check
-        || this instanceof LoadFrame
-        || this instanceof NodeFrame.Beacon
-        || this instanceof NodeFrame.Claim
-        || this instanceof NodeFrame.Referral;
+        || this instanceof LoadFrame;
   }
 }

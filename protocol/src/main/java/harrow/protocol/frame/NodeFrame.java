@@ -1,6 +1,8 @@
 package harrow.protocol.frame;
 
+import harrow.crypto.Credential;
 import harrow.protocol.api.Address;
+import harrow.protocol.link.Channel;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Urgency;
 import harrow.protocol.roster.Rank;
@@ -57,14 +59,42 @@ public sealed interface NodeFrame extends Frame {
         new Kind(15, AskDigest.class, _ -> new AskDigest()));
   }
 
+  /**
+   * D11: the frame as it may pass between this node and that peer, either way. A peer without
+   * grants is told no site, and is believed on none, or it could try names and watch what follows.
+   */
+  default NodeFrame asBetween(Channel peer) {
+    return peer.credential() instanceof Credential proved && proved.grants().isEmpty()
+        ? withoutSites()
+        : this;
+  }
+
+  default NodeFrame withoutSites() {
+    return this;
+  }
+
+  private static List<Contact> withoutSites(List<Contact> contacts) {
+    return contacts.stream().map(Contact::withoutSite).toList();
+  }
+
+  @Override
+  default void sendTo(Channel link) {
+    NodeFrame told = asBetween(link);
+    // V15: a hint is repeated for as long as it matters, so one may be dropped.
+    boolean isHint = this instanceof Beacon || this instanceof Claim || this instanceof Referral;
+    if (!(isHint && link.isFlooded())) {
+      link.send(Codec.encode(told), urgency());
+    }
+  }
+
   /** Sends it in place of any of its kind that has not left, so a flood is not passed on (V15). */
   default void postTo(Link link) {
-    link.post(Codec.typeOf(getClass()), Codec.encode(this));
+    link.post(Codec.typeOf(getClass()), Codec.encode(asBetween(link)));
   }
 
   /** Sends a hint on another node's behalf, in place of any like it that still waits (V15). */
   default void passOnTo(Link link, List<Integer> way, String group, String claimant) {
-    link.passOn(way, Codec.typeOf(getClass()) + " " + group + " " + claimant, Codec.encode(this));
+    link.passOn(way, Codec.typeOf(getClass()) + " " + group + " " + claimant, Codec.encode(asBetween(link)));
   }
 
   @Override
@@ -160,6 +190,11 @@ public sealed interface NodeFrame extends Frame {
     public static final int MAX_OTHERS = 4;
 
     @Override
+    public NodeFrame withoutSites() {
+      return new Introduction(NodeFrame.withoutSites(others));
+    }
+
+    @Override
     public void write(Writer out) {
       out.list(others, Contact::write);
     }
@@ -176,6 +211,11 @@ public sealed interface NodeFrame extends Frame {
   /** This node watches other sites for mine (M2). */
   record Sentry(Contact sentry) implements NodeFrame {
     @Override
+    public NodeFrame withoutSites() {
+      return new Sentry(sentry.withoutSite());
+    }
+
+    @Override
     public void write(Writer out) {
       sentry.write(out);
     }
@@ -185,6 +225,11 @@ public sealed interface NodeFrame extends Frame {
   record WatchSites(List<Contact> sentries) implements NodeFrame {
     /** Links to further sites do not lie dormant. */
     public static final int MOST = 256;
+
+    @Override
+    public NodeFrame withoutSites() {
+      return new WatchSites(NodeFrame.withoutSites(sentries));
+    }
 
     @Override
     public void write(Writer out) {
@@ -222,6 +267,11 @@ public sealed interface NodeFrame extends Frame {
 
   /** Between near peers: what I call our site, since which election, and whether for long (D5). */
   record SiteName(long term, boolean settled, String name) implements NodeFrame {
+    @Override
+    public NodeFrame withoutSites() {
+      return new SiteName(term, settled, "");
+    }
+
     @Override
     public void write(Writer out) {
       out.number(term).flag(settled).text(name);
@@ -297,6 +347,11 @@ public sealed interface NodeFrame extends Frame {
     }
 
     @Override
+    public NodeFrame withoutSites() {
+      return new Claim(group, claimant.withoutSite(), insist, way, standing);
+    }
+
+    @Override
     public void write(Writer out) {
       claimant.write(out.text(group));
       out.number((insist ? INSIST : 0) | (standing ? STANDING : 0))
@@ -318,6 +373,11 @@ public sealed interface NodeFrame extends Frame {
 
     public Referral naming(String other) {
       return new Referral(other, claimant, rivals);
+    }
+
+    @Override
+    public NodeFrame withoutSites() {
+      return new Referral(group, claimant, NodeFrame.withoutSites(rivals));
     }
 
     @Override

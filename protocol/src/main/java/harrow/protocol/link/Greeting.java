@@ -27,6 +27,11 @@ record Greeting(String label, boolean relay, boolean wantsFleetKey, boolean mete
         station.isMetered);
   }
 
+  /** D11: what a peer without grants is told. */
+  Greeting withoutLabel() {
+    return new Greeting("", relay, wantsFleetKey, metered);
+  }
+
   byte[] encode() {
     Writer out = new Writer(32).text(label);
     int flags =

@@ -147,7 +147,7 @@ final class Peer {
   Status.Peer status(Status.Reach reach, long roundTripUs, int packetBytes, Status.Way way) {
     return new Status.Peer(
         contact.name(),
-        contact.site(),
+        credential == null ? contact.site() : greeting.label(),
         contact.address(),
         reach,
         credential == null ? 0 : roundTripUs,

@@ -166,7 +166,8 @@ final class Receiver {
       path.distance = new Distance();
     }
     String label = links.station.label();
-    if (!label.isEmpty() && !link.contact().site().isEmpty()) {
+    if (!label.isEmpty() && !peer.greeting.label().isEmpty()) {
+      // D11: a relay's contact has no site, so whatever label it tries, it is far.
       path.locality.label(label.equals(link.contact().site()));
     }
     if (roundTripUs > 0) {

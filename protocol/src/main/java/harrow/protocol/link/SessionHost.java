@@ -66,7 +66,8 @@ final class SessionHost implements Sessions.Host {
       links.sessions.close(session);
       return;
     }
-    Contact contact = new Contact(name, greeting.label(), peers.addressOf(name, session));
+    String site = session.credential().grants().isEmpty() ? "" : greeting.label();
+    Contact contact = new Contact(name, site, peers.addressOf(name, session));
     Link link = peers.to(contact);
     session.attachment(link);
     link.peer.greeting = greeting;
@@ -232,6 +233,21 @@ final class SessionHost implements Sessions.Host {
   @Override
   public boolean wantsPass(Address address) {
     return peers.at(address) instanceof Link link && link.hasNoGrants();
+  }
+
+  @Override
+  public byte[] greetingForRelays() {
+    return Greeting.of(station).withoutLabel().encode();
+  }
+
+  @Override
+  public boolean showsGrants() {
+    return station.showsGrants;
+  }
+
+  @Override
+  public boolean isOnOwnNetwork(Address address) {
+    return address.isDirect() && (!address.isPublic() || station.isOnLocalNetwork(address));
   }
 
   @Override

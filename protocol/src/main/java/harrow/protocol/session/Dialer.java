@@ -11,6 +11,7 @@ import harrow.crypto.Noise;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Status.Reach;
+import harrow.protocol.session.Endpoint.Showing;
 import harrow.protocol.session.Endpoint.Verdict;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -47,7 +48,7 @@ final class Dialer {
     final Noise.Initiator handshake;
     final byte[] packet;
     final long startedUs;
-    final boolean showsPass;
+    final Showing showing;
     final Pieces response = new Pieces(Pieces.Kind.RESPONSE);
     long repeatedUs;
     int answersLeft;
@@ -68,14 +69,14 @@ final class Dialer {
         int index,
         Noise.Initiator handshake,
         byte[] message,
-        boolean showsPass,
+        Showing showing,
         long nowUs) {
       this.to = to;
       asked = to;
       this.index = index;
       this.handshake = handshake;
       this.startedUs = nowUs;
-      this.showsPass = showsPass;
+      this.showing = showing;
       packet = new byte[INITIATION_NOISE + message.length];
       packet[0] = Packets.INITIATION;
       System.arraycopy(message, 0, packet, INITIATION_NOISE, message.length);
@@ -107,7 +108,8 @@ final class Dialer {
   void dial(long nowUs, Address to, @Nullable Address known, boolean hinted) {
     Dial dial = dials.get(to);
     if (dial == null) {
-      dial = begin(nowUs, to, endpoint.host.wantsPass(to), Pieces.MAX_PACKET_BYTES);
+      boolean toRelay = endpoint.host.wantsPass(to) && !endpoint.avoidsRelays();
+      dial = begin(nowUs, to, toRelay ? Showing.PASS : endpoint.firstShowing(), Pieces.MAX_PACKET_BYTES);
     }
     if (dial != null) {
       repeat(nowUs, dial, known, hinted);
@@ -117,8 +119,8 @@ final class Dialer {
   /** S18: answers a dial of that length, whose credential is hidden, by one that is no longer. */
   void reverse(long nowUs, Address to, int length) {
     Dial dial = dials.get(to);
-    if (dial == null || dial.showsPass) {
-      dial = begin(nowUs, to, false, Math.min(length, Pieces.MAX_PACKET_BYTES));
+    if (dial == null || dial.showing == Showing.PASS) {
+      dial = begin(nowUs, to, endpoint.firstShowing(), Math.min(length, Pieces.MAX_PACKET_BYTES));
     }
     if (dial != null) {
       repeat(nowUs, dial, null, dial.packet.length > length);
@@ -126,7 +128,7 @@ final class Dialer {
   }
 
   /** Takes the place of any dial of that address. It is padded to that length at most. */
-  private @Nullable Dial begin(long nowUs, Address to, boolean toRelay, int paddedBytes) {
+  private @Nullable Dial begin(long nowUs, Address to, Showing showing, int paddedBytes) {
     if (dials.get(to) instanceof Dial former) {
       forget(former);
     } else if (dials.size() == MAX_DIALS) {
@@ -137,12 +139,12 @@ final class Dialer {
       return null;
     }
     int index = endpoint.table.reserve();
-    Hello hello = endpoint.hello(index, toRelay);
+    Hello hello = endpoint.hello(index, showing);
     int room = paddedBytes - INITIATION_NOISE - SealedDial.OVERHEAD_BYTES;
     byte[] payload = hello.encode(Math.clamp(room - hello.size(), 0, PADDING_BYTES));
     Noise.Initiator handshake = endpoint.noise.initiate(payload, endpoint.entropy);
     Dial dial =
-        new Dial(to, index, handshake, endpoint.seal(handshake, toRelay), hello.isPass(), nowUs);
+        new Dial(to, index, handshake, endpoint.seal(handshake, showing), showing, nowUs);
     byEcho.put(dial.echo(), dial);
     return dial;
   }
@@ -260,15 +262,35 @@ final class Dialer {
 
   /** Anyone on the path can forge a refusal, so the dial goes on (S3). */
   private void onRefusal(long nowUs, Dial dial, byte[] refusal) {
-    if (refusal[ANSWER_BODY] != Packets.REASON_SHOW_PASS) {
-      onFailure(dial);
-      endpoint.refuse(dial.to, reasonIn(refusal));
-    } else if (!dial.showsPass
-        && endpoint.hasPass()
-        && begin(nowUs, dial.to, true, Pieces.MAX_PACKET_BYTES) instanceof Dial withPass) {
-      withPass.asked = dial.asked;
-      endpoint.host.delayed(dial.asked);
-      repeat(nowUs, withPass, dial.known, false);
+    byte reason = refusal[ANSWER_BODY];
+    if (reason == Packets.REASON_SHOW_PASS && endpoint.avoidsRelays()) {
+      fail(dial, Reach.NEEDS_PASS);
+    } else if (reason == Packets.REASON_SHOW_PASS) {
+      if (dial.showing != Showing.PASS && endpoint.hasPass()) {
+        showInstead(nowUs, dial, Showing.PASS);
+      }
+    } else if (reason != Packets.REASON_SHOW_CREDENTIAL) {
+      fail(dial, reasonIn(refusal));
+    } else if (dial.showing == Showing.NOTHING) {
+      // A relay could give that answer too, so it is believed only where none is expected.
+      if (endpoint.fleetKey != null || endpoint.host.isOnOwnNetwork(dial.to)) {
+        showInstead(nowUs, dial, Showing.CREDENTIAL);
+      } else {
+        fail(dial, Reach.NEEDS_PASS);
+      }
+    }
+  }
+
+  private void fail(Dial dial, Reach why) {
+    onFailure(dial);
+    endpoint.refuse(dial.to, why);
+  }
+
+  private void showInstead(long nowUs, Dial former, Showing showing) {
+    if (begin(nowUs, former.to, showing, Pieces.MAX_PACKET_BYTES) instanceof Dial dial) {
+      dial.asked = former.asked;
+      endpoint.host.delayed(former.asked);
+      repeat(nowUs, dial, former.known, false);
     }
   }
 
@@ -312,7 +334,7 @@ final class Dialer {
       endpoint.counters.count(Counter.PACKETS_MALFORMED);
       keys.erase();
     } else if (endpoint.judge(from, hello.get(), completion.get().staticKey())
-        instanceof Verdict.Accept accept) {
+        instanceof Verdict.Accept accept && !endpoint.avoids(from, accept.credential())) {
       Optional<TransportKeys> transport = endpoint.transportKeys(nowUs, keys, hello.get());
       if (transport.isEmpty()) {
         return;

@@ -29,6 +29,15 @@ final class Endpoint {
     record Ignore() implements Verdict {}
   }
 
+  /** What a hello shows of this device (S18). */
+  enum Showing {
+    CREDENTIAL,
+    /** To a node without grants: no site, and the pass in place of the credential if there is one. */
+    PASS,
+    /** Such a dial only asks whether the responder has grants. */
+    NOTHING
+  }
+
   final Noise noise;
   final Entropy entropy;
   final Counters counters;
@@ -76,17 +85,39 @@ final class Endpoint {
     return new Hello(index, runKey.publicKey(), greeting, credential);
   }
 
-  /** S18: a node without grants is shown only this device's pass, if it has one. */
-  Hello hello(int index, boolean toRelay) {
-    return toRelay && identity.pass().orElse(null) instanceof Pass pass
-        ? new Hello(
-            index,
-            Versions.SPOKEN,
-            runKey.publicKey(),
-            greeting,
-            pass.credential().encodeWithoutDhKey(),
-            true)
-        : hello(index);
+  Hello hello(int index, Showing showing) {
+    byte[] key = runKey.publicKey();
+    return switch (showing) {
+      case CREDENTIAL -> hello(index);
+      case NOTHING -> new Hello(index, key, new byte[0], new byte[0]);
+      case PASS ->
+          new Hello(
+              index,
+              Versions.SPOKEN,
+              key,
+              granted ? host.greetingForRelays() : greeting,
+              identity.pass().map(it -> it.credential().encodeWithoutDhKey()).orElse(credential),
+              hasPass());
+    };
+  }
+
+  /** What the first dial of an address shows, unless that is known to be a relay's. */
+  Showing firstShowing() {
+    return avoidsRelays() && fleetKey == null ? Showing.NOTHING : Showing.CREDENTIAL;
+  }
+
+  /** Whether it has grants, and no pass to show a relay in their place. */
+  boolean avoidsRelays() {
+    return granted && !hasPass() && !host.showsGrants();
+  }
+
+  /** Reports it if so. */
+  boolean avoids(Address from, Credential peer) {
+    boolean avoided = avoidsRelays() && peer.grants().isEmpty();
+    if (avoided) {
+      refuse(from, Reach.NEEDS_PASS);
+    }
+    return avoided;
   }
 
   boolean hasPass() {
@@ -97,11 +128,11 @@ final class Endpoint {
     return granted;
   }
 
-  /** A device without a pass must let a relay read its credential. */
-  byte[] seal(Noise.Initiator handshake, boolean toRelay) {
+  /** A device that has no pass and yet uses relays must let them read its dials. */
+  byte[] seal(Noise.Initiator handshake, Showing showing) {
     SealedDial.SharedKey key =
-        !toRelay && identity.pass().orElse(null) instanceof Pass pass
-            ? pass.fleetKey()::tag
+        showing == Showing.CREDENTIAL && fleetKey != null && (hasPass() || avoidsRelays())
+            ? fleetKey::tag
             : authority()::tag;
     return SealedDial.seal(key, Noise.Initiation.parse(handshake.message()).orElseThrow());
   }

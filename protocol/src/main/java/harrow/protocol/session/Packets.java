@@ -64,6 +64,9 @@ final class Packets {
   static final byte REASON_NAME_IN_USE = 4;
   static final byte REASON_SHOW_PASS = 5;
 
+  /** S18: the answer of a node with grants to a dial that shows no credential. */
+  static final byte REASON_SHOW_CREDENTIAL = 6;
+
   private Packets() {}
 
   /**

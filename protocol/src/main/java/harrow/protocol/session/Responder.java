@@ -10,6 +10,7 @@ import harrow.crypto.Noise;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Status.Reach;
+import harrow.protocol.session.Endpoint.Showing;
 import harrow.protocol.session.Endpoint.Verdict;
 import harrow.protocol.session.Sessions.Reply;
 import java.nio.ByteBuffer;
@@ -290,11 +291,19 @@ final class Responder {
       endpoint.counters.count(Counter.PACKETS_MALFORMED);
       return Optional.empty();
     }
+    if (hello.get().credential().length == 0) {
+      sendRefusal(
+          from,
+          packet,
+          endpoint.hasGrants() ? Packets.REASON_SHOW_CREDENTIAL : Packets.REASON_SHOW_PASS);
+      return Optional.empty();
+    }
     return switch (endpoint.judge(from, hello.get(), initiation.staticKey())) {
       case Verdict.Accept _ when hello.get().isPass() && endpoint.hasGrants() -> {
         dialer.reverse(nowUs, from, length);
         yield Optional.empty();
       }
+      case Verdict.Accept accept when endpoint.avoids(from, accept.credential()) -> Optional.empty();
       case Verdict.Accept accept ->
           offer(
               nowUs,
@@ -337,7 +346,7 @@ final class Responder {
   private Optional<Answer> offer(
       long nowUs, Session.Remote remote, Noise.Initiation initiation, byte[] packet) {
     int index = endpoint.table.reserve();
-    Hello hello = endpoint.hello(index, remote.credential().grants().isEmpty());
+    Hello hello = endpoint.hello(index, remote.credential().grants().isEmpty() ? Showing.PASS : Showing.CREDENTIAL);
     Optional<Noise.Response> response =
         endpoint.noise.respond(initiation, hello.encode(0), endpoint.entropy);
     if (response.isEmpty()) {

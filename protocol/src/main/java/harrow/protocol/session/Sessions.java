@@ -121,6 +121,21 @@ public final class Sessions {
       return false;
     }
 
+    /** The greeting for a peer without grants (S18). */
+    default byte[] greetingForRelays() {
+      return new byte[0];
+    }
+
+    /** Whether this device, if it has no pass, may show its credential to a relay (S18). */
+    default boolean showsGrants() {
+      return true;
+    }
+
+    /** Whether that address is a private or a local one, and so not a rented relay's (S18). */
+    default boolean isOnOwnNetwork(Address address) {
+      return true;
+    }
+
     boolean revoked(Credential credential);
   }
 
@@ -133,7 +148,7 @@ public final class Sessions {
   /** Whether it has had anybody to dial, or has met anybody. */
   private boolean knowsPeer;
 
-  /** The greeting is given, authenticated but not secret, to every peer. */
+  /** The greeting is given to every peer that has grants. */
   public Sessions(
       Identity identity,
       RunKey runKey,

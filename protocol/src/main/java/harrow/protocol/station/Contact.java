@@ -42,6 +42,10 @@ public record Contact(
     return new Contact(name, other, address, local, twoNetworks);
   }
 
+  public Contact withoutSite() {
+    return inSite("");
+  }
+
   public void write(Writer out) {
     out.text(name).text(site);
     if (local != null) {

@@ -71,6 +71,9 @@ public final class Station {
   /** Whether the operator pays for each byte that crosses the uplink (M1). It is set likewise. */
   public boolean isMetered;
 
+  /** S18: whether the operator lets a device without a pass show its credential to relays. */
+  public boolean showsGrants;
+
   /** It is set likewise. */
   public Boot boot = Boot.UNKNOWN;
 

@@ -41,6 +41,9 @@ final class Machine extends Node {
   /** Whether its node is told that its site is metered. */
   boolean metered;
 
+  /** Whether its node may show relays its credential, if it has no pass. */
+  boolean showsGrants;
+
   /** Whether its node may send over TCP. See {@link Field#onlyTcpPort}. */
   boolean tcp;
 
@@ -77,7 +80,7 @@ final class Machine extends Node {
     var settings =
         new Engine.Settings(
             identity, Address.v4(0, 7400), labelled ? site : "", seeds, List.of(), unresolved);
-    boot(settings.asRelay(relay).asMetered(metered), Entropy.seeded(field.entropy.nextLong()));
+    boot(settings.asRelay(relay).asMetered(metered).showingGrants(showsGrants), Entropy.seeded(field.entropy.nextLong()));
     wakeIn(0);
     return this;
   }

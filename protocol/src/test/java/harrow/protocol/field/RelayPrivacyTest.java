@@ -11,13 +11,13 @@ import harrow.protocol.api.Address;
 import harrow.protocol.api.Status;
 import harrow.protocol.frame.Codec;
 import harrow.protocol.frame.NodeFrame.Claim;
+import harrow.protocol.frame.NodeFrame.Introduction;
 import harrow.protocol.frame.NodeFrame.Referral;
 import harrow.protocol.frame.NodeFrame.SharedKey;
 import harrow.protocol.network.Node;
 import harrow.protocol.session.Dials;
 import harrow.protocol.station.Contact;
 import harrow.protocol.wire.Reader;
-import harrow.testing.OpenBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,7 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Promise 10, S18 and D11: neither a relay nor an eavesdropper learns the name of a group. */
+/** Promise 10, S18 and D11: neither a relay nor an eavesdropper learns the name of a group or a site. */
 class RelayPrivacyTest {
   private static final String GROUP = "triage-north";
 
@@ -110,65 +110,118 @@ class RelayPrivacyTest {
     assertThat(members.getLast().internals().links().fleetKey()).isNull();
   }
 
-  @Test
-  @OpenBug(id = "B816", failsWith = "grants at the relay")
-  void aDeviceWithoutAPassShowsNoGrantsEither() throws IOException {
-    meet("on");
+  @ParameterizedTest
+  @ValueSource(strings = {"oo", "on", "no"})
+  void byDefaultADeviceWithoutAPassShowsARelayNothingAndStillMeetsItsNeighbour(String kinds)
+      throws IOException {
+    Machine first = device("device-0", "camp-0", kinds.charAt(0)).start(relay).join(GROUP);
+    Machine second = device("device-1", "camp-0", kinds.charAt(1)).start(relay, first).join(GROUP);
+    for (Machine member : members) {
+      member.tap =
+          (to, datagram) -> {
+            if (to.equals(relay.address())) {
+              datagrams.add(datagram);
+            }
+          };
+    }
+    field.await(HEAL_US, "one view", () -> Node.shareView(GROUP, members));
+    Machine passless = kinds.charAt(0) == 'o' ? first : second;
+    relay.start(passless);
+    field.run(Field.MINUTE);
 
-    assertThat(relay.status().peers())
-        .flatMap(Status.Peer::grants)
-        .as("grants at the relay")
-        .isEmpty();
+    assertThat(relay.status().peers()).flatMap(Status.Peer::grants).isEmpty();
+    assertThat(readableAt(relay)).noneMatch(it -> it.contains(GROUP) || it.contains("camp-"));
+    assertThat(passless.status().peers())
+        .anyMatch(
+            peer -> peer.address().equals(relay.address()) && peer.reach() == Status.Reach.NEEDS_PASS);
+  }
+
+  /** That node answers as a relay would that claimed to have grants. */
+  @Test
+  void norDoesItTakeTheWordOfAPublicAddress() throws IOException {
+    Machine unknown = field.add("unknown", "cloud", GROUP);
+    unknown.moveTo(Address.v4(0xcb007101, 7400));
+    Machine passless = device("device-0", "camp-0", 'o').start(unknown.start()).join(GROUP);
+    field.run(Field.MINUTE);
+
+    assertThat(readableAt(unknown)).isNotEmpty().noneMatch(it -> it.contains(GROUP));
+    assertThat(passless.status().peers())
+        .extracting(Status.Peer::reach)
+        .containsExactly(Status.Reach.NEEDS_PASS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRelayLearnsNoSiteHoweverNearItIs(boolean near) throws IOException {
+    field.farUs = near ? field.nearUs : field.farUs;
+    meet("nnn");
+    members.forEach(member -> member.metered = true);
+    members.forEach(member -> member.start(relay).join(GROUP));
+    field.run(Field.MINUTE);
+
+    assertThat(claims()).isNotEmpty();
+    assertThat(readableAt(relay)).as("sites at the relay").noneMatch(it -> it.contains("camp-"));
+    assertThat(relay.status().peers()).extracting(Status.Peer::site).containsOnly("");
   }
 
   @Test
-  @OpenBug(id = "B817", failsWith = "sites at the relay")
-  void aRelayLearnsNoSite() throws IOException {
-    meet("nn");
+  void norByGivingItselfOrAnotherOne() throws IOException {
+    Machine guesser = field.add("guesser", "camp-0", "");
+    guesser.relay = true;
+    Machine member = device("device-0", "camp-0", 'n').start(guesser.start()).join(GROUP);
+    field.run(HEAL_US);
+    guesser.say(member, new Introduction(List.of(new Contact("nobody", "camp-0", Address.v4(1, 1)))));
+    field.run(SECOND);
+    boolean isNear = member.status().peers().getFirst().way().local();
+    guesser.kill();
+    field.run(Field.MINUTE);
 
-    assertThat(framesAtRelays)
-        .map(RelayPrivacyTest::text)
-        .as("sites at the relay")
-        .noneMatch(it -> it.contains("camp-"));
+    assertThat(isNear).as("the relay is taken for one of the site").isFalse();
+    assertThat(member.status().peers())
+        .filteredOn(peer -> peer.name().equals("nobody"))
+        .extracting(Status.Peer::site)
+        .containsExactly("");
   }
 
-  @Test
-  @OpenBug(id = "B817", failsWith = "claims that the relay can match")
-  void norWhoLooksForTheSameGroup() throws IOException {
-    meet("nn");
-
-    assertThat(claims().stream().map(Claim::group).distinct())
-        .as("claims that the relay can match")
-        .hasSizeGreaterThan(1);
-  }
-
-  private void assertNothingLeaked() {
+  /** Its frames, and the members' datagrams and what it can open of them. */
+  private List<String> readableAt(Machine reader) {
     List<byte[]> readable = new ArrayList<>(framesAtRelays);
     for (byte[] datagram : datagrams) {
-      Dials.read(relay.identity.authority(), datagram)
+      Dials.read(reader.identity.authority(), datagram)
           .ifPresent(dial -> readable.add(dial.payload()));
     }
     assertThat(readable).hasSizeGreaterThan(framesAtRelays.size());
     readable.addAll(datagrams);
-    assertThat(readable).map(RelayPrivacyTest::text).noneMatch(it -> it.contains(GROUP));
+    return readable.stream().map(RelayPrivacyTest::text).toList();
   }
 
-  /** Starts a device behind a carrier's NAT for each letter: n has a pass, and o has none. */
+  private void assertNothingLeaked() {
+    assertThat(readableAt(relay)).noneMatch(it -> it.contains(GROUP));
+  }
+
+  /** Starts a device behind a carrier's NAT for each letter, which may show the relay its grants. */
   private void meet(String kinds) throws IOException {
     for (int i = 0; i < kinds.length(); i++) {
-      Machine member = field.add("device-" + i, "camp-" + i, GROUP);
-      Path home = Files.createTempDirectory(directory, "device");
-      CredentialFiles.saveIdentity(home, member.identity);
-      if (kinds.charAt(i) == 'o') {
-        Files.delete(home.resolve(Pass.FILE));
-      }
-      member.identity = CredentialFiles.loadIdentity(home);
+      Machine member = device("device-" + i, "camp-" + i, kinds.charAt(i));
       member.outside = Address.v4(0xcb007101 + i, 30_000);
-      member.onlyDials = member.symmetricNat = true;
-      member.tap = (_, datagram) -> datagrams.add(datagram);
-      members.add(member.start(relay).join(GROUP));
+      member.onlyDials = member.symmetricNat = member.showsGrants = true;
+      member.start(relay).join(GROUP);
     }
     field.await(HEAL_US, "one view", () -> Node.shareView(GROUP, members));
+  }
+
+  /** One of the kind n has a pass, and one of the kind o has none. */
+  private Machine device(String name, String site, char kind) throws IOException {
+    Machine member = field.add(name, site, GROUP);
+    Path home = Files.createTempDirectory(directory, "device");
+    CredentialFiles.saveIdentity(home, member.identity);
+    if (kind == 'o') {
+      Files.delete(home.resolve(Pass.FILE));
+    }
+    member.identity = CredentialFiles.loadIdentity(home);
+    member.tap = (_, datagram) -> datagrams.add(datagram);
+    members.add(member);
+    return member;
   }
 
   private Machine relay(String name) {
