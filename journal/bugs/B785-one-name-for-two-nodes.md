@@ -7,4 +7,6 @@
 **Why no fix exists.** A silent address of that name may be a second node, or a second address of the node that answers. DNS gives the same answer for both, and neither sends anything. Calling it a fault was tried, and was B244.
 The node that answers could list its own addresses, but it does not know those that a NAT forwards to it. Two `--peer` entries tell the cases apart.
 
+**What it says.** `netcheck` used to leave that address out. It now probes it, and calls it `unknown`, which is true in both cases (`NetcheckTest.aNamesSilentAddressIsShownAsUnknown`).
+
 **Test.** `StatusTest.butASecondNodeOfThatNameIs`, which is expected to fail. The test before it has the other case.

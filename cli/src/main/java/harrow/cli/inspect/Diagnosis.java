@@ -7,7 +7,7 @@ import java.util.regex.Pattern;
 /**
  * Whether this node can talk with a peer, and if not, what to do.
  *
- * @param verdict ok, indirect, twin, name_in_use, no_answer, one_way, other_authority,
+ * @param verdict ok, indirect, unknown, twin, name_in_use, no_answer, one_way, other_authority,
  *     other_version, revoked, refuses_us, needs_pass or not_granted
  */
 record Diagnosis(
@@ -129,7 +129,15 @@ record Diagnosis(
   }
 
   boolean ok() {
-    return verdict.equals("ok") || verdict.equals("indirect");
+    return verdict.equals("ok") || verdict.equals("indirect") || verdict.equals("unknown");
+  }
+
+  /** A silent second node of a name looks just like a silent second address of the first. */
+  Diagnosis asUnknown() {
+    return as(
+        name,
+        "unknown",
+        "it is silent, but a node answers at another address of the same --peer name; if that name stands for two nodes, this one is NOT reached, so give each its own name");
   }
 
   private static Diagnosis granted(Status self, Status.Peer peer, List<String> groups) {

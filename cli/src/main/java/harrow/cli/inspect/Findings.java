@@ -47,8 +47,16 @@ final class Findings {
   List<Diagnosis> diagnoses(Status self, List<String> groups) {
     List<Diagnosis> all = new ArrayList<>();
     List<Diagnosis> telling = new ArrayList<>();
+    boolean anyAnswers = found.values().stream().anyMatch(peer -> peer.reach().equals("up"));
     found.forEach((target, peer) -> {
       Diagnosis diagnosis = Diagnosis.of(self, target, peer, groups);
+      if (!target.addresses().isEmpty()
+          && target.name().isEmpty()
+          && diagnosis.verdict().equals("no_answer")
+          && target.addresses().stream().allMatch(address -> Target.isSpare(address, self))
+          && anyAnswers) {
+        diagnosis = diagnosis.asUnknown();
+      }
       all.add(diagnosis);
       boolean gone =
           diagnosis.verdict().equals("no_answer") || diagnosis.verdict().equals("revoked");

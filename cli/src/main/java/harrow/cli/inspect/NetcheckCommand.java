@@ -26,7 +26,8 @@ import picocli.CommandLine.Parameters;
       "A member that is reached only through others, as behind a NAT, is indirect, and no fault.",
       "Shows the round trip, and the largest UDP payload that gets through: 548, 1232 or 1452 bytes.",
       "Says whether the way is direct, through a relay or over TCP, and what it costs a day.",
-      "Exits 0 only if all is well."
+      "A silent address of a --peer name that answers at another is unknown: it may be a second node.",
+      "Exits 0 only if no fault is found."
     },
     footerHeading = "%nExamples:%n",
     footer = {

@@ -31,14 +31,24 @@ record Target(String name, List<String> addresses, boolean needed) {
               return new Target(name, addresses, given || missing.contains(name));
             });
     Stream<Target> nameless =
-        status.peers().stream()
-            .filter(peer -> peer.name().isEmpty())
-            .map(Status.Peer::address)
+        Stream.concat(
+                status.peers().stream().filter(peer -> peer.name().isEmpty()).map(Status.Peer::address),
+                status.givenPeers().stream().filter(address -> isSpare(address, status)))
             .map(address -> at(address, status));
     return Stream.concat(devices, nameless)
         .distinct()
         .sorted(Comparator.comparing(target -> !target.needed))
         .toList();
+  }
+
+  /**
+   * Whether a peer's name leads there, and the node lists no peer there because one answers at
+   * another address of that name.
+   */
+  static boolean isSpare(String address, Status status) {
+    return status.givenPeers().contains(address)
+        && !address.equals(status.listen())
+        && status.peers().stream().noneMatch(peer -> peer.address().equals(address));
   }
 
   /** From a device's name, a host's name or an address. */

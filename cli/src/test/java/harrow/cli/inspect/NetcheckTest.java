@@ -99,6 +99,14 @@ class NetcheckTest {
     assertThat(diagnoses()).allMatch(Diagnosis::ok);
   }
 
+  /** The node lists no peer there, since ben answers at the name's other address. */
+  @Test
+  void aNamesSilentAddressIsShownAsUnknown() {
+    given.addAll(List.of("192.0.2.9:7400", "192.0.2.77:7400"));
+    assertThat(verdicts()).containsExactlyInAnyOrder(" unknown", "ben ok", "dee indirect");
+    assertThat(diagnoses()).allMatch(Diagnosis::ok);
+  }
+
   @Test
   void aSilentPeerThatWasGivenIsOne() {
     peers.add(peer("", "192.0.2.77:7400", "no_answer"));
