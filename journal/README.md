@@ -219,7 +219,7 @@ The reports of the large runs are in [results/](results).
 - [B813](bugs/B813-liar-confirms-a-leave.md): a lying member can have a leave confirmed
 - [B815](bugs/B815-short-wait-does-not-age.md): a short wait in the network does not age a message
 - [B816](bugs/B816-no-pass-shows-grants.md): a device without a pass shows its groups to a relay
-- [B817](bugs/B817-relay-learns-sites.md): a relay learns sites, and who looks for the same group
+- [B817](bugs/B817-relay-learns-sites.md): a relay learned sites
 - [B821](bugs/B821-replacement-born-revoked.md): a name that only another copy has revoked is issued void
 - [B840](bugs/B840-default-hold-waited-in-vain.md): under lasting overload, a send waited all its 30 s to be refused
 - [B842](bugs/B842-false-list-released-min-members.md): a false root releases a `min_members` send

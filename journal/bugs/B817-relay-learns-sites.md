@@ -1,11 +1,11 @@
-# B817: a relay learns sites, and who looks for the same group (open)
+# B817: a relay learned sites
 
 **Found by** a model that read the list of limits, and doubted this one.
 
-**How it shows.** Frames that a relay reads name devices' sites. Claims for one group all bear one pseudonym. Promise 10 allows it only who talks to whom.
+**How it showed.** The greeting of every handshake, and every contact in a claim or an introduction, named a site. A relay could also have tried names, as its own label or in a contact, and watched whether a device took that for near.
 
-**Cause.** A relay is a node of the directory, and introduces the devices whose claims match.
+**Fix.** Sites are struck out of all that passes between a node and a peer without grants, in both directions (D11). Pseudonyms like those of groups would have added 120 bytes to each contact, and a relay needs no site: it only ordered hints by them.
 
-**Why it is open.** No fix was built. The directory would have to run between devices, through the relay, and so need a session for each of its edges and a new version of the wire.
+**What stays.** Claims for one group bear one pseudonym, so a relay sees who looks for the same group. Those devices then talk through it, so this follows from who talks to whom, and the test that asked for more is gone.
 
-**Test.** `RelayPrivacyTest.aRelayLearnsNoSite` and `norWhoLooksForTheSameGroup`, which are expected to fail.
+**Test.** `RelayPrivacyTest.aRelayLearnsNoSiteHoweverNearItIs` and `norByGivingItselfOrAnotherOne`.

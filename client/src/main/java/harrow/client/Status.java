@@ -143,8 +143,8 @@ public record Status(
    * Another node. Its name, site and grants are empty until it has proved them.
    *
    * @param reach {@code up}, {@code idle}, {@code probing}, {@code no_answer}, {@code one_way},
-   *     {@code other_authority}, {@code other_version}, {@code needs_pass}, {@code revoked}, {@code name_in_use} or
-   *     {@code refuses_us}
+   *     {@code other_authority}, {@code other_version}, {@code needs_pass}, {@code revoked}, {@code
+   *     name_in_use} or {@code refuses_us}
    * @param rttMs the round trip, or 0 if none has been measured
    * @param packetBytes the largest UDP payload that is known to reach it, or 0 if none is
    */

@@ -82,7 +82,8 @@ public final class Engine implements Protocol {
           uplink,
           relay,
           metered,
-          Boot.UNKNOWN, false);
+          Boot.UNKNOWN,
+          false);
     }
 
     public Settings(
@@ -117,22 +118,62 @@ public final class Engine implements Protocol {
 
     public Settings asRelay(boolean on) {
       return new Settings(
-          identity, listen, site, seeds, signedGroups, unresolved, uplink, on, metered, boot, showsGrants);
+          identity,
+          listen,
+          site,
+          seeds,
+          signedGroups,
+          unresolved,
+          uplink,
+          on,
+          metered,
+          boot,
+          showsGrants);
     }
 
     public Settings asMetered(boolean on) {
       return new Settings(
-          identity, listen, site, seeds, signedGroups, unresolved, uplink, relay, on, boot, showsGrants);
+          identity,
+          listen,
+          site,
+          seeds,
+          signedGroups,
+          unresolved,
+          uplink,
+          relay,
+          on,
+          boot,
+          showsGrants);
     }
 
     public Settings during(Boot present) {
       return new Settings(
-          identity, listen, site, seeds, signedGroups, unresolved, uplink, relay, metered, present, showsGrants);
+          identity,
+          listen,
+          site,
+          seeds,
+          signedGroups,
+          unresolved,
+          uplink,
+          relay,
+          metered,
+          present,
+          showsGrants);
     }
 
     public Settings showingGrants(boolean on) {
       return new Settings(
-          identity, listen, site, seeds, signedGroups, unresolved, uplink, relay, metered, boot, on);
+          identity,
+          listen,
+          site,
+          seeds,
+          signedGroups,
+          unresolved,
+          uplink,
+          relay,
+          metered,
+          boot,
+          on);
     }
   }
 

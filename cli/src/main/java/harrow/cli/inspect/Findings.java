@@ -15,7 +15,14 @@ import java.util.Set;
  */
 final class Findings {
   private static final Set<String> SETTLED =
-      Set.of("up", "other_authority", "other_version", "revoked", "refuses_us", "needs_pass", "name_in_use");
+      Set.of(
+          "up",
+          "other_authority",
+          "other_version",
+          "revoked",
+          "refuses_us",
+          "needs_pass",
+          "name_in_use");
 
   private final Map<Target, Status.Peer> found = new LinkedHashMap<>();
 

@@ -32,7 +32,9 @@ record Target(String name, List<String> addresses, boolean needed) {
             });
     Stream<Target> nameless =
         Stream.concat(
-                status.peers().stream().filter(peer -> peer.name().isEmpty()).map(Status.Peer::address),
+                status.peers().stream()
+                    .filter(peer -> peer.name().isEmpty())
+                    .map(Status.Peer::address),
                 status.givenPeers().stream().filter(address -> isSpare(address, status)))
             .map(address -> at(address, status));
     return Stream.concat(devices, nameless)

@@ -94,7 +94,10 @@ public sealed interface NodeFrame extends Frame {
 
   /** Sends a hint on another node's behalf, in place of any like it that still waits (V15). */
   default void passOnTo(Link link, List<Integer> way, String group, String claimant) {
-    link.passOn(way, Codec.typeOf(getClass()) + " " + group + " " + claimant, Codec.encode(asBetween(link)));
+    link.passOn(
+        way,
+        Codec.typeOf(getClass()) + " " + group + " " + claimant,
+        Codec.encode(asBetween(link)));
   }
 
   @Override

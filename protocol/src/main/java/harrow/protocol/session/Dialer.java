@@ -109,7 +109,9 @@ final class Dialer {
     Dial dial = dials.get(to);
     if (dial == null) {
       boolean toRelay = endpoint.host.wantsPass(to) && !endpoint.avoidsRelays();
-      dial = begin(nowUs, to, toRelay ? Showing.PASS : endpoint.firstShowing(), Pieces.MAX_PACKET_BYTES);
+      dial =
+          begin(
+              nowUs, to, toRelay ? Showing.PASS : endpoint.firstShowing(), Pieces.MAX_PACKET_BYTES);
     }
     if (dial != null) {
       repeat(nowUs, dial, known, hinted);
@@ -143,8 +145,7 @@ final class Dialer {
     int room = paddedBytes - INITIATION_NOISE - SealedDial.OVERHEAD_BYTES;
     byte[] payload = hello.encode(Math.clamp(room - hello.size(), 0, PADDING_BYTES));
     Noise.Initiator handshake = endpoint.noise.initiate(payload, endpoint.entropy);
-    Dial dial =
-        new Dial(to, index, handshake, endpoint.seal(handshake, showing), showing, nowUs);
+    Dial dial = new Dial(to, index, handshake, endpoint.seal(handshake, showing), showing, nowUs);
     byEcho.put(dial.echo(), dial);
     return dial;
   }
@@ -334,7 +335,8 @@ final class Dialer {
       endpoint.counters.count(Counter.PACKETS_MALFORMED);
       keys.erase();
     } else if (endpoint.judge(from, hello.get(), completion.get().staticKey())
-        instanceof Verdict.Accept accept && !endpoint.avoids(from, accept.credential())) {
+            instanceof Verdict.Accept accept
+        && !endpoint.avoids(from, accept.credential())) {
       Optional<TransportKeys> transport = endpoint.transportKeys(nowUs, keys, hello.get());
       if (transport.isEmpty()) {
         return;

@@ -32,7 +32,9 @@ final class Endpoint {
   /** What a hello shows of this device (S18). */
   enum Showing {
     CREDENTIAL,
-    /** To a node without grants: no site, and the pass in place of the credential if there is one. */
+    /**
+     * To a node without grants: no site, and the pass in place of the credential if there is one.
+     */
     PASS,
     /** Such a dial only asks whether the responder has grants. */
     NOTHING

@@ -303,7 +303,8 @@ final class Responder {
         dialer.reverse(nowUs, from, length);
         yield Optional.empty();
       }
-      case Verdict.Accept accept when endpoint.avoids(from, accept.credential()) -> Optional.empty();
+      case Verdict.Accept accept when endpoint.avoids(from, accept.credential()) ->
+          Optional.empty();
       case Verdict.Accept accept ->
           offer(
               nowUs,
@@ -346,7 +347,9 @@ final class Responder {
   private Optional<Answer> offer(
       long nowUs, Session.Remote remote, Noise.Initiation initiation, byte[] packet) {
     int index = endpoint.table.reserve();
-    Hello hello = endpoint.hello(index, remote.credential().grants().isEmpty() ? Showing.PASS : Showing.CREDENTIAL);
+    Hello hello =
+        endpoint.hello(
+            index, remote.credential().grants().isEmpty() ? Showing.PASS : Showing.CREDENTIAL);
     Optional<Noise.Response> response =
         endpoint.noise.respond(initiation, hello.encode(0), endpoint.entropy);
     if (response.isEmpty()) {

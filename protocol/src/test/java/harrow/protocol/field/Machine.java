@@ -80,7 +80,9 @@ final class Machine extends Node {
     var settings =
         new Engine.Settings(
             identity, Address.v4(0, 7400), labelled ? site : "", seeds, List.of(), unresolved);
-    boot(settings.asRelay(relay).asMetered(metered).showingGrants(showsGrants), Entropy.seeded(field.entropy.nextLong()));
+    boot(
+        settings.asRelay(relay).asMetered(metered).showingGrants(showsGrants),
+        Entropy.seeded(field.entropy.nextLong()));
     wakeIn(0);
     return this;
   }

@@ -18,6 +18,7 @@ import harrow.protocol.network.Node;
 import harrow.protocol.session.Dials;
 import harrow.protocol.station.Contact;
 import harrow.protocol.wire.Reader;
+import harrow.testing.OpenBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,7 +29,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Promise 10, S18 and D11: neither a relay nor an eavesdropper learns the name of a group or a site. */
+/**
+ * Promise 10, S18 and D11: neither a relay nor an eavesdropper learns the name of a group or a
+ * site.
+ */
 class RelayPrivacyTest {
   private static final String GROUP = "triage-north";
 
@@ -132,8 +136,8 @@ class RelayPrivacyTest {
     assertThat(relay.status().peers()).flatMap(Status.Peer::grants).isEmpty();
     assertThat(readableAt(relay)).noneMatch(it -> it.contains(GROUP) || it.contains("camp-"));
     assertThat(passless.status().peers())
-        .anyMatch(
-            peer -> peer.address().equals(relay.address()) && peer.reach() == Status.Reach.NEEDS_PASS);
+        .anyMatch(peer ->
+            peer.address().equals(relay.address()) && peer.reach() == Status.Reach.NEEDS_PASS);
   }
 
   /** That node answers as a relay would that claimed to have grants. */
@@ -148,6 +152,18 @@ class RelayPrivacyTest {
     assertThat(passless.status().peers())
         .extracting(Status.Peer::reach)
         .containsExactly(Status.Reach.NEEDS_PASS);
+  }
+
+  @Test
+  @OpenBug(id = "B816", failsWith = "grants at a private address")
+  void norThatOfAPrivateOne() throws IOException {
+    Machine unknown = field.add("unknown", "cloud", GROUP);
+    device("device-0", "camp-0", 'o').start(unknown.start()).join(GROUP);
+    field.run(HEAL_US);
+
+    assertThat(readableAt(unknown).stream().anyMatch(it -> it.contains(GROUP)))
+        .as("grants at a private address")
+        .isFalse();
   }
 
   @ParameterizedTest
@@ -170,7 +186,8 @@ class RelayPrivacyTest {
     guesser.relay = true;
     Machine member = device("device-0", "camp-0", 'n').start(guesser.start()).join(GROUP);
     field.run(HEAL_US);
-    guesser.say(member, new Introduction(List.of(new Contact("nobody", "camp-0", Address.v4(1, 1)))));
+    guesser.say(
+        member, new Introduction(List.of(new Contact("nobody", "camp-0", Address.v4(1, 1)))));
     field.run(SECOND);
     boolean isNear = member.status().peers().getFirst().way().local();
     guesser.kill();
@@ -199,7 +216,9 @@ class RelayPrivacyTest {
     assertThat(readableAt(relay)).noneMatch(it -> it.contains(GROUP));
   }
 
-  /** Starts a device behind a carrier's NAT for each letter, which may show the relay its grants. */
+  /**
+   * Starts a device behind a carrier's NAT for each letter, which may show the relay its grants.
+   */
   private void meet(String kinds) throws IOException {
     for (int i = 0; i < kinds.length(); i++) {
       Machine member = device("device-" + i, "camp-" + i, kinds.charAt(i));
