@@ -73,6 +73,14 @@ class DraftsIT extends AtAScriptedNode {
   }
 
   @Test
+  void aDraftThatAnEarlierVersionKeptOnlyInItsTabIsStillThere() {
+    phone.run("sessionStorage.setItem('harrow1/draft/ana//ops', 'half a line')");
+    phone.reload();
+    phone.headline("All 3");
+    assertThat(phone.draft()).isEqualTo("half a line");
+  }
+
+  @Test
   void aPhotoThatIsBeingPreparedOutlastsAReload() throws Exception {
     startKeeping();
     holdPhotosBack();

@@ -83,6 +83,8 @@ class ScreenIT extends AtAScriptedNode {
     phone.say("two");
     node.end(node.nextSend(), "'result':'refused','reason':'some new_field is wrong'");
     assertThat(phone.row("two", "Refused")).contains("operator").doesNotContain("new_field");
+    node.tellFollower("keeping_failed", "'reason':'the disk that holds the store /a/b.db is full'");
+    phone.row("The node cannot keep lines", "the disk is full.");
     node.tell("left", "'reason':'resigned'");
     assertThat(phone.headline("You are out of ops")).contains("This device has left the group.");
   }

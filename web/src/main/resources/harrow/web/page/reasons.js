@@ -11,7 +11,7 @@ const MEANINGS = [
   [/stopping|not running|^shutdown$|^disconnected$/, "the node had stopped"],
   [/keeps nothing/, "this page now sends no photos"],
   [/\d MiB.*expire/, "the group has no room for more until older lines expire"],
-  [/disk is full|no space/i, "the disk is full"],
+  [/disk.* is full|no space/i, "the disk is full"],
   [/disk|store|database/i, "the node's disk is not working"],
   [/Unicode|surrogate|UTF-8/, "it has a broken character, so type it anew"],
   [/too many|more than its network/, "too much was being sent at once"],
