@@ -35,6 +35,14 @@ class WordsIT extends AtAScriptedNode {
   }
 
   @Test
+  void aPairIsAllOnlyAsFarAsIsKnownHere() throws Exception {
+    node.install("'ana/1','ben/1'", "");
+    phone.say("hold");
+    node.end(node.echo(), "'result':'stable'");
+    phone.row("hold", "Reached all 2 devices known here");
+  }
+
+  @Test
   void anOutcomeThatFollowsAHealStillNamesThoseWhoWereAway() throws Exception {
     node.install("'ana/1','ben/1'", "'cho'");
     phone.say("hold the bridge");
@@ -142,7 +150,7 @@ class WordsIT extends AtAScriptedNode {
     phone.row("hold", "Saved on 2 of 3 devices", "Still owed to cho. It is with ana and ben.");
     node.receipts = "";
     phone.row("hold", "No longer kept", "Never confirmed by cho.");
-    node.tellFollower("gap", "'cursor':'2','devices':['ben']");
+    node.tellFollower("gap", "'reason':'expired','cursor':'2','devices':['ben']");
     phone.row("Gap: kept lines from ben have expired");
   }
 

@@ -59,6 +59,14 @@ function others(roll, node) {
   return { count: roll.count - 1, names: roll.names.filter((name) => name !== node) };
 }
 
+/**
+ * In a pair, only the other device says that nobody else belongs.
+ * @param {Roll} roll
+ */
+function allOf(roll) {
+  return `all ${roll.count} devices${roll.count === 2 ? " known here" : ""}`;
+}
+
 /** @param {number} sentAt By its author's clock, which may say anything. */
 export function lateness(sentAt) {
   const time = Number.isNaN(new Date(sentAt).getTime()) ? "" : ` at ${when(sentAt)}`;
@@ -128,7 +136,7 @@ function settled({ stored, owed, expired, all }, fate, model) {
   return (fate.sure || all) && fate.reached.count + fate.missing.count <= stored.count
     ? {
         tone: "good",
-        text: `✓ Saved on all ${stored.count} devices`,
+        text: `✓ Saved on ${allOf(stored)}`,
         detail: stored.count > FEW ? "" : detail,
       }
     : { tone: "warn", text: `Saved on ${stored.count} devices; others may be missing`, detail };
@@ -193,7 +201,7 @@ function confirmed({ result, reached, missing, sure }, node) {
   return sure
     ? {
         tone: "good",
-        text: `✓ Reached all ${reached.count} devices`,
+        text: `✓ Reached ${allOf(reached)}`,
         detail: reached.count > FEW ? "" : having,
       }
     : {
