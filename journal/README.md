@@ -217,7 +217,6 @@ The reports of the large runs are in [results/](results).
 - [B783](bugs/B783-one-members-word.md): in a view of two, a list is complete on one member's word (no fix exists)
 - [B785](bugs/B785-one-name-for-two-nodes.md): `netcheck` does not miss the second node of one name (no fix exists)
 - [B813](bugs/B813-liar-confirms-a-leave.md): a lying member can have a leave confirmed
-- [B815](bugs/B815-short-wait-does-not-age.md): a short wait in the network does not age a message
 - [B816](bugs/B816-no-pass-shows-grants.md): a device without a pass shows its groups to a relay
 - [B817](bugs/B817-relay-learns-sites.md): a relay learned sites
 - [B821](bugs/B821-replacement-born-revoked.md): a name that only another copy has revoked is issued void
@@ -261,6 +260,7 @@ Their pages were written while they were open.
 ### Fixed
 
 - [B734](bugs/B734-signed-again-loses-its-place.md): a message that is signed again loses its place and its receipts
+- [B815](bugs/B815-short-wait-does-not-age.md): a short wait in the network did not age a message
 - [B995](bugs/B995-gap-comes-early.md): a gap said "expired" of messages that had not
 - [B1320](bugs/B1320-order-after-two-freezes.md): an author's order breaks in a merge after a freeze
 - [B1](bugs/B1-false-leave.md): a leave was confirmed, and a member then sealed under the leaver's key

@@ -25,3 +25,16 @@ A wrong guess was that the word of an expiry always arrives. Two nodes that agre
 An author that fetches a lost message still knows that this run's is the later, and says so by a tombstone. So a conflict lasts only if it was restarted in between.
 
 The price is the order across a lost disk: what it sends alone under a slow clock sorts before what it had lost. And if such a replacement has expired by the time that its restarted author meets the lost message, that one stands unmarked.
+
+## Ages
+
+One number cannot serve both sides: nothing may expire early, and nothing old may pass as fresh. So there are two.
+
+| option | verdict |
+| --- | --- |
+| Let the wall clock bound the time switched off | A clock without a battery starts again in the past, so it bounds nothing. |
+| Mark each row at a reboot | Every row would be written again at each boot. |
+| **Save the bound as an uptime, with the boot's id** | Chosen. A later boot finds none, without a write. It costs about 14 bytes a row. |
+| Send the bound with each fetched message | It changes seldom, so a reply states it only when it does. |
+
+A holder that has lost its bound does not take one from a neighbour, since it fetches no message twice.

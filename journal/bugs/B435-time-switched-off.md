@@ -14,6 +14,8 @@ The word is the very numbers. The highest one, which was passed on already, woul
 
 *Cost:* about 6 bytes in a reply for each feed of which something has expired. After a reboot a node asks to hear of every feed that it holds.
 
+**The doubt is told.** [`fresh_ms`](../kept-messages-say-what-is-known.md) is 0 once a holder has been rebooted, which `FreshnessTest` shows.
+
 **Still open** until the word comes, which is never if all holders were off. A copy that is only part of the way through its life is not aged either. A member that had seen this node's clock before the reboot could measure the time off against its own uptime. That was not built: it needs the same two nodes to meet on both sides of the reboot, and every row to be written again.
 
 **Test.** `ExpiryTest.aClockThatIsSetRightAtARebootAgesNothing` and `aWaitForTheDiskCounts`, and for the witness `timeSwitchedOffCountsOnceAMemberHasSeenTheMessageExpire` and the three after it. `OpenStoreBugsTest` has the message and the value, which are expected to fail.

@@ -77,7 +77,9 @@ final class StoreWire {
         json.path("cleared").asBoolean(),
         Wire.payload(json),
         Optional.ofNullable(json.get("expires_ms")).map(ms -> Duration.ofMillis(ms.asLong())),
-        Optional.ofNullable(json.get("revoked")).map(JsonNode::asText));
+        Optional.ofNullable(json.get("revoked")).map(JsonNode::asText),
+        Optional.ofNullable(json.get("expires_ms"))
+            .map(_ -> Duration.ofMillis(json.path("fresh_ms").asLong())));
   }
 
   static Stamp stamp(JsonNode json) {

@@ -8,8 +8,9 @@ import java.util.Optional;
  *
  * @param author the device whose node stamped and signed it
  * @param cleared the key has no value from this stamp on, because it was cleared or has expired
- * @param expiresIn the time that it had left when the node told of it
+ * @param expiresIn the most time that it had left when the node told of it
  * @param revoked the device whose revocation has cleared the key, if that is what did
+ * @param freshFor the least time that it had left, which is zero once a holder has been rebooted
  */
 public record Value(
     String group,
@@ -19,7 +20,21 @@ public record Value(
     boolean cleared,
     Payload payload,
     Optional<Duration> expiresIn,
-    Optional<String> revoked) {
+    Optional<String> revoked,
+    Optional<Duration> freshFor) {
+  /** One whose time left is exact. */
+  public Value(
+      String group,
+      String key,
+      Stamp stamp,
+      String author,
+      boolean cleared,
+      Payload payload,
+      Optional<Duration> expiresIn,
+      Optional<String> revoked) {
+    this(group, key, stamp, author, cleared, payload, expiresIn, revoked, expiresIn);
+  }
+
   /** One that a client has put. */
   public Value(
       String group,

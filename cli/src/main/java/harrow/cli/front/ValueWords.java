@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import harrow.client.Payload;
 import harrow.client.StoreEvent;
 import harrow.client.Value;
+import java.time.Duration;
 
 /** Values and their conflicts, for people and as JSON. */
 public final class ValueWords {
@@ -29,7 +30,10 @@ public final class ValueWords {
 
   private static String saying(Value value) {
     return Words.plain(value.key())
-        + (value.cleared() ? " is cleared" : " = " + Words.payload(value.payload()));
+        + (value.cleared() ? " is cleared" : " = " + Words.payload(value.payload()))
+        + (value.freshFor().filter(Duration::isZero).isPresent() && !value.cleared()
+            ? Ink.WARN.on(" (may have expired)")
+            : "");
   }
 
   public static ObjectNode json(StoreEvent.Live live) {
@@ -60,6 +64,7 @@ public final class ValueWords {
         .put("cleared", value.cleared());
     value.revoked().ifPresent(device -> json.put("revoked", device));
     value.expiresIn().ifPresent(left -> json.put("expires_ms", left.toMillis()));
+    value.freshFor().ifPresent(left -> json.put("fresh_ms", left.toMillis()));
     return json;
   }
 }

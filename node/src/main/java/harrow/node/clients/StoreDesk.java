@@ -163,9 +163,13 @@ final class StoreDesk implements Bulk.Listener {
       if (authors.isRevoked(author)) {
         return message.withPayload(record.record().draft().payload());
       }
-      LiveRecord aged = record.olderBy(nowUs / MS - message.dateMs().orElse(nowUs / MS));
+      LiveRecord aged =
+          record.olderBy(
+              nowUs / MS - message.dateMs().orElse(nowUs / MS), message.oldestMs(nowUs / MS));
       engage(message.group()).onLive(aged);
-      return aged.ageMs() == record.ageMs() ? message : message.withPayload(aged.toPayload());
+      return aged.ageMs() == record.ageMs() && aged.freshMs() == record.freshMs()
+          ? message
+          : message.withPayload(aged.toPayload());
     } catch (MalformedException _) {
       return message.withPayload(new Payload(message.payload().bytes(), false));
     }

@@ -137,9 +137,7 @@ final class KeptWriter {
     json.writeNumber(post.sentUs() / MS);
     names.write("order");
     json.writeNumber(post.timeUs());
-    StoreWriter.expiry(json, leftUs / MS, clockMs, names);
-    names.write("fresh_ms");
-    json.writeNumber(Math.max(0, Math.min(freshUs, leftUs)) / MS);
+    StoreWriter.expiry(json, leftUs / MS, freshUs / MS, clockMs, names);
     if (!body.key().isEmpty()) {
       names.write("key");
       json.writeString(body.key());

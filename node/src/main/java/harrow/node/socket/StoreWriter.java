@@ -77,7 +77,7 @@ final class StoreWriter {
     String author = Credential.nameIn(live.credential());
     value(
         json,
-        new Replica.Value(live.record(), author, live.ageMs(), false, List.of()),
+        new Replica.Value(live.record(), author, live.ageMs(), live.freshMs(), false, List.of()),
         clockMs,
         name -> json.writeRaw(",\"" + name + "\":"));
   }
@@ -107,7 +107,7 @@ final class StoreWriter {
       json.writeString(standIn.device());
     }
     if (draft.expires() && !record.erased()) {
-      expiry(json, draft.lifetimeS() * 1000 - value.ageMs(), clockMs, names);
+      expiry(json, draft.lifetimeS() * 1000 - value.ageMs(), value.freshMs(), clockMs, names);
     }
     payload(
         json,
@@ -115,10 +115,12 @@ final class StoreWriter {
         names);
   }
 
-  static void expiry(JsonGenerator json, long leftMs, long clockMs, Names names)
+  static void expiry(JsonGenerator json, long leftMs, long freshMs, long clockMs, Names names)
       throws IOException {
     names.write("expires_ms");
     json.writeNumber(Math.max(0, leftMs));
+    names.write("fresh_ms");
+    json.writeNumber(Math.max(0, Math.min(freshMs, leftMs)));
     names.write("clock_ms");
     json.writeNumber(clockMs);
   }

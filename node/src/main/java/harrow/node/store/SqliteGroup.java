@@ -4,6 +4,7 @@ import static harrow.protocol.station.Agenda.NEVER;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import harrow.crypto.Credential;
+import harrow.protocol.store.Freshness;
 import harrow.protocol.store.GroupStorage;
 import harrow.protocol.store.Held;
 import harrow.protocol.store.Item;
@@ -14,6 +15,7 @@ import harrow.protocol.store.RecordKind;
 import harrow.protocol.store.SignedRecord;
 import harrow.protocol.store.Slot;
 import harrow.protocol.wire.Reader;
+import harrow.protocol.wire.Writer;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -124,6 +126,8 @@ final class SqliteGroup implements GroupStorage {
     byte[] bytes = record.encode();
     long author = authors.add(held.author());
     long bornUs = held.bornUs() + database.epochUs();
+    Writer row =
+        new Writer(bytes.length + 16).raw(bytes).raw(Freshness.save(held.freshUntilUs(), this));
     database.update(
         "INSERT INTO records VALUES (NULL, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
         group,
@@ -136,7 +140,7 @@ final class SqliteGroup implements GroupStorage {
         bytes.length,
         bornUs,
         dueUs(held),
-        sealer.seal(bytes, group, slot.rest(), author, bornUs));
+        sealer.seal(row.toBytes(), group, slot.rest(), author, bornUs));
   }
 
   @Override
@@ -151,7 +155,12 @@ final class SqliteGroup implements GroupStorage {
     if (sealer.open(row.getBytes(6), group, row.getLong(3), authorId, bornUs)
             instanceof byte[] bytes
         && authors.find(authorId) instanceof Credential author) {
-      return new Held(SignedRecord.read(new Reader(bytes)), author, bornUs - database.epochUs());
+      Reader in = new Reader(bytes);
+      return new Held(
+          SignedRecord.read(in),
+          author,
+          bornUs - database.epochUs(),
+          Freshness.load(in.raw(in.remaining()), this));
     }
     if (damaged.size() < MAX_DAMAGED) {
       damaged.add(row.getLong(1));

@@ -8,7 +8,7 @@ import harrow.protocol.store.PostReader;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** The time that is truly left lies between the two that a reader is told (X10). */
+/** The time that is truly left lies between the two that a reader is told (X3). */
 class FreshnessTest extends KeptCamp {
   @Test
   void theBoundsHoldOverSlowHopsAndARestart() {
@@ -47,6 +47,29 @@ class FreshnessTest extends KeptCamp {
                   + (((PostReader.Message) entry).freshUs() > 0))
           .containsExactlyInAnyOrder("ana false", "bo true");
     }
+  }
+
+  @Test
+  void aValueHasBoundsTooUntilItsHolderIsRebooted() {
+    long endUs = camp.nowUs + HOUR_S * SECOND;
+    ana.put(Camp.expiring("ford", "low", HOUR_S));
+    camp.link(ana, bo);
+    camp.settle();
+    long leftMs = (endUs - camp.nowUs) / 1000;
+    assertThat(List.of(freshMs(ana), freshMs(bo)))
+        .allSatisfy(ms -> assertThat(ms).isBetween(leftMs - 2000, leftMs));
+
+    ana.kill();
+    bo.kill();
+    skip(24 * HOUR_S);
+    bo.reboot();
+    camp.link(bo, cy);
+    camp.settle();
+    assertThat(List.of(freshMs(bo), freshMs(cy))).containsOnly(0L);
+  }
+
+  private static long freshMs(Node node) {
+    return node.page().values().getLast().freshMs();
   }
 
   private static PostReader.Message message(Node node) {

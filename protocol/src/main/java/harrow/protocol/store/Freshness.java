@@ -7,7 +7,7 @@ import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
 
 /**
- * The time until which a kept message or a value has surely not expired (X10). It is a time of
+ * The time until which a kept message or a value has surely not expired (X3). It is a time of
  * {@link Storage#nowUs}, and holds only while an uptime has counted all of its life.
  */
 public final class Freshness {

@@ -302,7 +302,8 @@ final class Pull {
 
   private void onRecord(Query query, Reader in) {
     Credential author = authors.get(in.upTo(authors.size() - 1));
-    long bornUs = records.nowUs() - records.waitedUs() - LiveRecord.readAgeMs(in) * MS;
+    long ageUs = LiveRecord.readAgeMs(in) * MS;
+    long bornUs = records.nowUs() - records.waitedUs() - ageUs;
     SignedRecord record = SignedRecord.read(in);
     long position = records.slotOf(new Held(record, author, bornUs)).position();
     require(query instanceof Query.Fetch && query.range().contains(position), "not asked for");
@@ -311,7 +312,11 @@ final class Pull {
     if (author.grants(records.group)
         && !records.successors.isVoid(author)
         && record.isSignedBy(author, records.group)) {
-      noteGain(records.merge(new Held(record, author, bornUs)));
+      long freshUntilUs =
+          record.draft().expires()
+              ? slack.freshUntilUs(record.draft().lifetimeS() * SECOND - ageUs)
+              : Freshness.UNKNOWN;
+      noteGain(records.merge(new Held(record, author, bornUs, freshUntilUs)));
       if (Keys.isTombstone(record.content())) {
         kept.posts().onFetchedTombstone();
         kept.posts().amendments.onFetched(record.content());

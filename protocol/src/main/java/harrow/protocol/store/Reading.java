@@ -1,5 +1,7 @@
 package harrow.protocol.store;
 
+import static harrow.protocol.station.Agenda.MS;
+
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -71,7 +73,12 @@ record Reading(Stamp stamp, @Nullable Held latest, @Nullable Held voiding, List<
             .filter(head -> !head.record().erased() && differ(head.record(), record))
             .toList();
     return new Replica.Value(
-        record, signer.author().name(), source().ageMs(nowUs), false, conflicts);
+        record,
+        signer.author().name(),
+        source().ageMs(nowUs),
+        source().freshUs(nowUs) / MS,
+        false,
+        conflicts);
   }
 
   /** Nothing is lost with a value that says just what the key does. */

@@ -30,14 +30,25 @@ public final class Replica {
   /**
    * A value as a watcher is told of it.
    *
+   * @param freshMs the least time that it has left, if it expires
    * @param dropped whether it is void, because of a revocation
    * @param conflicts the key's other values that no later put is known to have seen
    */
   public record Value(
-      SignedRecord record, String author, long ageMs, boolean dropped, List<Value> conflicts) {
+      SignedRecord record,
+      String author,
+      long ageMs,
+      long freshMs,
+      boolean dropped,
+      List<Value> conflicts) {
     static Value of(Held held, long nowUs, boolean dropped) {
       return new Value(
-          held.recordAt(nowUs), held.author().name(), held.ageMs(nowUs), dropped, List.of());
+          held.recordAt(nowUs),
+          held.author().name(),
+          held.ageMs(nowUs),
+          held.freshUs(nowUs) / MS,
+          dropped,
+          List.of());
     }
 
     /** About how many bytes of memory it keeps in use. */
@@ -170,8 +181,9 @@ public final class Replica {
     }
 
     Credential author = records.authors.check(live.credential());
-    records.merge(
-        new Held(live.record(), author, records.nowUs() - records.waitedUs() - live.ageMs() * MS));
+    long cameUs = records.nowUs() - records.waitedUs();
+    long freshUntilUs = live.freshMs() == 0 ? Freshness.UNKNOWN : cameUs + live.freshMs() * MS;
+    records.merge(new Held(live.record(), author, cameUs - live.ageMs() * MS, freshUntilUs));
   }
 
   /**

@@ -1,6 +1,7 @@
 package harrow.protocol.store;
 
 import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.NEVER;
 
 import harrow.crypto.Credential;
 import harrow.protocol.api.Neighbour;
@@ -48,7 +49,7 @@ final class Reply {
   /** It follows {@link #FEED}, with {@link Feed#gone}. */
   static final int GONE = 10;
 
-  /** Says by how much the messages and values after it may be older than their ages say (X10). */
+  /** Says by how much the messages and values after it may be older than their ages say (X3). */
   static final int SLACK = 11;
 
   /** A kept message's time left is rounded up to this. */
@@ -135,6 +136,10 @@ final class Reply {
     }
     lastPosition = item.position();
     int author = indexOf(held.author());
+    if (held.dueUs() != NEVER) {
+      // Its age is rounded down.
+      noteFreshness(held.dueUs() - records.nowUs() + MS, held.freshUs(records.nowUs()));
+    }
     part(
         new Writer(256)
             .u8(RECORD)

@@ -2,7 +2,7 @@ package harrow.protocol.store;
 
 import harrow.protocol.wire.Reader;
 
-/** What the asker knows, while it reads a reply, of how old its contents can be at most (X10). */
+/** What the asker knows, while it reads a reply, of how old its contents can be at most (X3). */
 final class Slack {
   private long askedUs;
   private long steps;

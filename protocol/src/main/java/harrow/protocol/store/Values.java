@@ -50,7 +50,7 @@ final class Values {
 
   /** Stamps, signs and stores a client's value, or throws a {@link Refusal}. */
   Held put(Content content, Versions held) {
-    Held value = sign(content, held);
+    Held value = sign(content, held).asPutHere();
     Versions next = held.with(value);
     Room.Change change = changeOf(value, held, next);
     if (records.room.lackForOwn(change) != null) {
