@@ -35,6 +35,7 @@ A pause of the node used to count as one second at the disk, which a test showed
 | `Replicas.mayAsk`, which asked every group for each that wanted to ask | 72% of the store's thread in that run | quadratic |
 
 What is left is linear: the other members make 1,000 new keys, which takes each 2 s of a core.
+On a quarter of a core the leaves ran into their deadline, and the stop took 4.9 to 5.4 s, since ending 1,000 groups takes time too. So the deadline comes half a millisecond earlier for each group.
 
 ## A consumer that outlives its node
 

@@ -11,7 +11,7 @@ final class Termination implements AutoCloseable {
   private static final int PATIENCE_S = 8;
 
   /** A stop is promised within 5 s, and the JVM needs the rest to exit. */
-  private static final Duration STOP = Duration.ofMillis(4850);
+  private static final Duration STOP = Duration.ofMillis(4750);
 
   private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
   private boolean succeeded;

@@ -27,6 +27,9 @@ final class Shutdown {
   /** Of the 5 s in which a node must be gone, the rest is for its clients and its own end. */
   private static final long LEAVES_US = 4_500 * MS;
 
+  /** That end takes longer with each group: about this much on a quarter of a core. */
+  private static final long GROUP_END_US = 500;
+
   private enum Phase {
     RUNNING,
     FIRING_WILLS,
@@ -74,7 +77,7 @@ final class Shutdown {
     }
     phase = Phase.LEAVING;
     seats.forEach(seat -> seat.vacate(nowUs, "shutdown"));
-    protocol.endLeavesBy(beganUs + LEAVES_US);
+    protocol.endLeavesBy(beganUs + LEAVES_US - GROUP_END_US * seats.size());
     return nowUs;
   }
 
