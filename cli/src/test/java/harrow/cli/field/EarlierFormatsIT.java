@@ -9,6 +9,8 @@ import harrow.cli.field.Field.Laptop;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.DriverManager;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -81,6 +83,23 @@ class EarlierFormatsIT {
         .filteredOn(event -> event.path("event").asText().equals("gap"))
         .extracting(gap -> gap.path("reason").asText())
         .isSubsetOf("split", "merge", "rejoin");
+  }
+
+  @Test
+  void itsParityStillMendsADamagedMessageThatItHadFetched() throws SQLException {
+    String store = field.ana.run("ls state/ana/store/*.db").out().strip();
+    try (var file = DriverManager.getConnection("jdbc:sqlite:" + dir.resolve(store));
+        var statement = file.createStatement()) {
+      assertThat(
+              statement.executeUpdate(
+                  "UPDATE posts SET sealed = zeroblob(length(sealed)) WHERE seq = 30 AND feed IN (SELECT id FROM notes WHERE kind = 20)"))
+          .isOne();
+    }
+    start(field.ana, "keys", "ana");
+    start(field.ben, "keys", "dan").shows(" ready ");
+
+    Job sub = field.ben.start("harrow sub ops").shows("fetched 100\n");
+    assertThat(sub.out().lines()).containsAll(numbered("fetched ", 100).toList());
   }
 
   @Test

@@ -364,6 +364,6 @@ class KeptDiskTest extends KeptCamp {
     camp.link(bo, cy);
     camp.settle();
 
-    assertThat(held(cy)).isEqualTo(orders);
+    assertThat(held(cy)).isEqualTo(orders.subList(0, 2));
   }
 }

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param sentUs the author's wall clock
  * @param lineage null if it has no key and names no other, or is of the store's format 3
  * @param signature empty if this copy was proved by a later message of the feed
+ * @param isOfFormat3 whether it was signed before the store's format 4, and so has no digest
  */
 public record Post(
     long seq,
@@ -29,22 +30,52 @@ public record Post(
     Body body,
     @Nullable Lineage lineage,
     Digest link,
-    byte[] signature) {
-  private static final String LABEL = "harrow kept message";
+    byte[] signature,
+    boolean isOfFormat3) {
+  static final String LABEL = "harrow kept message";
   private static final int LINKED = 1;
   private static final int SIGNED = 2;
   private static final int LINEAGE = 4;
+  private static final int HAS_DIGEST = 8;
 
   /** A message that continues another has no link, and uses that bit for this. */
   private static final int TEXT = 1;
 
+  public Post(
+      long seq,
+      long timeUs,
+      long previousUs,
+      long sentUs,
+      Body body,
+      @Nullable Lineage lineage,
+      Digest link,
+      byte[] signature) {
+    this(seq, timeUs, previousUs, sentUs, body, lineage, link, signature, false);
+  }
+
   /** The hash that is signed, and that the next message links to. */
   public byte[] hash(Digest feed) {
+    return isOfFormat3 ? Hash.of(LABEL, statement(feed)) : hash(link, digest(feed));
+  }
+
+  static byte[] hash(Digest link, Digest digest) {
+    Writer out = new Writer(32);
+    link.write(out);
+    digest.write(out);
+    return Hash.of("harrow kept chain", out.toBytes());
+  }
+
+  /** It stands in for this message in the {@link Proof} of an earlier one. */
+  public Digest digest(Digest feed) {
+    return Digest.of(Hash.of("harrow kept digest", statement(feed)));
+  }
+
+  private byte[] statement(Digest feed) {
     Writer out = new Writer(96 + body.payload().bytes().length);
     feed.write(out);
     link.write(out.id(seq).id(timeUs).id(previousUs).id(sentUs));
     writeContent(out);
-    return Hash.of(LABEL, out.toBytes());
+    return out.toBytes();
   }
 
   private void writeContent(Writer out) {
@@ -60,7 +91,15 @@ public record Post(
 
   public Post signedBy(Identity author, Digest feed) {
     return new Post(
-        seq, timeUs, previousUs, sentUs, body, lineage, link, author.sign(LABEL, hash(feed)));
+        seq,
+        timeUs,
+        previousUs,
+        sentUs,
+        body,
+        lineage,
+        link,
+        author.sign(LABEL, hash(feed)),
+        isOfFormat3);
   }
 
   /**
@@ -93,7 +132,8 @@ public record Post(
 
   /** In a run of messages only the first needs its link, and only the last its signature. */
   public void write(Writer out, FeedHeader header, boolean withLink, boolean withSignature) {
-    int form = (withLink ? LINKED : 0) | (withSignature ? SIGNED : 0);
+    int form =
+        (withLink ? LINKED : 0) | (withSignature ? SIGNED : 0) | (isOfFormat3 ? 0 : HAS_DIGEST);
     out.number(form | (lineage == null ? 0 : LINEAGE)).number(seq);
     out.number(timeUs - header.baseUs()).number(timeUs - previousUs).number(timeUs - sentUs);
     writeContent(out);
@@ -108,6 +148,7 @@ public record Post(
   /** Whether it differs from that one, the last of its feed, in little but its payload. */
   public boolean continues(Post last) {
     return seq == last.seq + 1
+        && isOfFormat3 == last.isOfFormat3
         && previousUs == last.timeUs
         && timeUs >= last.timeUs
         && body.keepS() == last.body.keepS()
@@ -140,12 +181,13 @@ public record Post(
         "not a kept message");
     Payload payload = new Payload(in.raw(in.remaining()), (form & TEXT) != 0);
     Body nextBody = new Body(payload, body.keepS(), "", null);
-    return new Post(seq + 1, nextUs, timeUs, nextSentUs, nextBody, null, itsLink, nextSignature);
+    return new Post(
+        seq + 1, nextUs, timeUs, nextSentUs, nextBody, null, itsLink, nextSignature, isOfFormat3);
   }
 
   /** It checks no signature. A message that was written without its link is given that one. */
   public static Post read(Reader in, FeedHeader header, Digest impliedLink) {
-    int form = in.upTo(LINKED | SIGNED | LINEAGE);
+    int form = in.upTo(LINKED | SIGNED | LINEAGE | HAS_DIGEST);
     long seq = in.upTo(Spans.MAX_SEQ);
     long timeUs = header.baseUs() + in.number();
     long previousUs = timeUs - in.number();
@@ -165,6 +207,7 @@ public record Post(
         Body.read(in),
         (form & LINEAGE) != 0 ? Lineage.read(in) : null,
         (form & LINKED) != 0 ? Digest.read(in) : impliedLink,
-        in.raw((form & SIGNED) != 0 ? FeedHeader.SIGNATURE_BYTES : 0));
+        in.raw((form & SIGNED) != 0 ? FeedHeader.SIGNATURE_BYTES : 0),
+        (form & HAS_DIGEST) == 0);
   }
 }

@@ -9,11 +9,13 @@ import harrow.protocol.kept.Addendum;
 import harrow.protocol.kept.Digest;
 import harrow.protocol.kept.FeedHeader;
 import harrow.protocol.kept.Post;
+import harrow.protocol.kept.Proof;
 import harrow.protocol.kept.Recipients;
 import harrow.protocol.kept.Spans;
 import harrow.protocol.wire.Reader;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -170,7 +172,31 @@ final class FeedIntake {
           runBytes <= MAX_RUN_BYTES && feed.header.kind() != FeedHeader.Kind.KEYED, "no signature");
       return Effect.NONE;
     }
-    require(post.isSignedBy(feed.author, feed.id), "not its author's");
+    return takeRun(query, feed, new Proof(List.of(), post.signature()));
+  }
+
+  /** The holder lacks the message after the last one, and proves that without it. */
+  Effect onProof(Query.Follow query, Reader in) {
+    if (current == null || !(kept.posts().feeds.find(current) instanceof Feed feed)) {
+      return Effect.NONE;
+    }
+    Proof proof = Proof.read(in);
+    require(!run.isEmpty() && !proof.digests().isEmpty(), "nothing to prove");
+    return takeRun(query, feed, proof);
+  }
+
+  private Effect takeRun(Query.Follow query, Feed feed, Proof ofLast) {
+    Posts posts = kept.posts();
+    Post post = run.getLast().post;
+    require(ofLast.proves(post, feed.author, feed.id), "not its author's");
+    if (!post.isOfFormat3()) {
+      List<Digest> digests =
+          Stream.concat(
+                  run.stream().skip(1).map(each -> each.post.digest(feed.id)),
+                  ofLast.digests().stream())
+              .toList();
+      posts.proofs.add(feed, run.getFirst().post.seq(), new Proof(digests, ofLast.signature()));
+    }
     boolean wasAsked =
         query.held().stream()
             .noneMatch(held -> held.feed().equals(feed.id) && held.unwanted().contains(post.seq()));

@@ -7,6 +7,7 @@ import harrow.protocol.kept.Addendum;
 import harrow.protocol.kept.Digest;
 import harrow.protocol.kept.FeedHeader;
 import harrow.protocol.kept.Post;
+import harrow.protocol.kept.Proof;
 import harrow.protocol.kept.Recipients;
 import harrow.protocol.kept.Spans;
 import harrow.protocol.wire.Writer;
@@ -140,10 +141,17 @@ final class FeedReply {
     long next = from;
     do {
       next = giveRows(feed, next, to);
-      if (unproved() instanceof HeldPost last) {
-        HeldPost proof = posts.parity.after(last);
-        flush(proof);
-        next = proof == null ? next : proof.post().seq() + 1;
+      if (unproved() instanceof HeldPost last && posts.proofs.of(last) instanceof Proof proof) {
+        write(last, false);
+        Writer out = new Writer(256).u8(Reply.PROOF);
+        proof.write(out);
+        reply.part(out);
+        pending = null;
+        runBytes = 0;
+      } else if (unproved() instanceof HeldPost last) {
+        HeldPost prover = posts.proofs.afterOneOfFormat3(last);
+        flush(prover);
+        next = prover == null ? next : prover.post().seq() + 1;
       }
     } while (unproved() != null || (next < to && !reply.isFull()));
     flush(null);
@@ -198,12 +206,14 @@ final class FeedReply {
     if (pending instanceof HeldPost held) {
       Post post = held.post();
       // A keyed message may be replaced, and one with a shorter life would leave the others
-      // unproved.
+      // unproved. One of format 3 can have no proof but its own signature or the next message.
       boolean provedByNext =
           next != null
               && next.post().seq() == post.seq() + 1
               && (!post.isSigned()
                   || (held.feed().header.kind() != FeedHeader.Kind.KEYED
+                      && !post.isOfFormat3()
+                      && post.seq() % Proof.BLOCK != 0
                       && next.post().body().keepS() == post.body().keepS()
                       && runBytes + held.row().bytes().length + next.row().bytes().length
                           < RUN_BYTES));

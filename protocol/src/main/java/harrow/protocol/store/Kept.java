@@ -276,7 +276,7 @@ public final class Kept {
   void save() {
     if (loaded != null) {
       live.beforeCommit();
-      loaded.posts.parity.save();
+      loaded.posts.proofs.save();
       loaded.posts.order.overtaken.save();
       changed |= loaded.posts.feeds.save();
       changed |= loaded.posts.arrivals.save();

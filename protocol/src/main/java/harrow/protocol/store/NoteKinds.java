@@ -13,6 +13,7 @@ public final class NoteKinds {
   static final int REVOCATION = 8;
   static final int FEED_HEADER = 9;
   static final int FEED_RUN_STATE = 40;
+  static final int PROOFS = 41;
   static final int FORMAT_3_OVERWRITTEN = 14;
   static final int FORMAT_3_OWN_VALUE = 15;
   static final int EXPIRED_KEY = 16;

@@ -10,16 +10,14 @@ import harrow.protocol.wire.Writer;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a damaged record from taking the proof of others with it (H4). A message without a
- * signature is proved by the next. For each block of numbers a note has the exclusive or of those
- * that prove another, as in RAID 4, from which any one of them can be had again.
+ * Reads the notes with which the store's format 3 guarded its fetched messages. For each block of
+ * numbers one has the exclusive or of the messages that prove another, as in RAID 4, from which any
+ * one of them can be had again.
  */
 final class Parity {
   private static final int BLOCK = Long.SIZE;
@@ -36,48 +34,14 @@ final class Parity {
   }
 
   private final GroupStorage shelf;
-  private final Set<Block> outdated = new LinkedHashSet<>();
 
   Parity(GroupStorage shelf) {
     this.shelf = shelf;
   }
 
-  /** That message has been stored, or has expired. */
-  void onChanged(Feed feed, Post post) {
-    if (!post.isSigned()) {
-      onChanged(feed, post.seq());
-    }
-  }
-
-  void onChanged(Feed feed, long seq) {
-    outdated.add(Block.of(feed, seq + 1));
-  }
-
-  void save() {
-    outdated.forEach(this::save);
-    outdated.clear();
-  }
-
-  private void save(Block block) {
-    Map<Long, Post> posts = read(block);
-    long places = 0;
-    byte[] sum = {};
-    for (long seq = block.firstSeq; seq < block.firstSeq + BLOCK; seq++) {
-      if (posts.get(seq) instanceof Post post
-          && posts.get(seq - 1) instanceof Post before
-          && !before.isSigned()) {
-        places |= 1L << (seq - block.firstSeq);
-        sum = plus(sum, block.feed, post);
-      }
-    }
-    if (places == 0) {
-      shelf.removeNote(NoteKinds.PARITY, block.id());
-    } else {
-      shelf.putNote(
-          NoteKinds.PARITY,
-          block.id(),
-          new Writer(Long.BYTES + sum.length).id(places).raw(sum).toBytes());
-    }
+  /** The note that covers its prover goes, so that nothing of a message outlasts its expiry. */
+  void onExpired(Feed feed, long seq) {
+    shelf.removeNote(NoteKinds.PARITY, Block.of(feed, seq + 1).id());
   }
 
   /** The message that proves that one, if its own record is damaged and no other in its block. */

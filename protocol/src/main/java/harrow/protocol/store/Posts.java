@@ -36,7 +36,7 @@ final class Posts {
   final Omissions omissions;
   final KeptGaps gaps;
   final TimeOff timeOff;
-  final Parity parity;
+  final Proofs proofs;
   private final Replicas.Context context;
   private final Reach reach;
   private final EmptyFeeds emptyFeeds;
@@ -55,7 +55,7 @@ final class Posts {
         new Feeds(records, new Entitlement(records, belonging, reach.outsiders), context.limits());
     arrivals = new Arrivals(records.shelf);
     keys = new Keys(records, feeds);
-    parity = new Parity(records.shelf);
+    proofs = new Proofs(records.shelf);
     timeOff = new TimeOff(this);
     farHolders = new FarHolders(this, reach);
     amendments = new Amendments(context, this);
@@ -194,7 +194,6 @@ final class Posts {
         author,
         key);
     feeds.count(feed, post.seq(), bytes.length, 1);
-    parity.onChanged(feed, post);
     dueUs = Math.min(dueUs, itsDueUs);
   }
 
@@ -279,7 +278,7 @@ final class Posts {
       if (feeds.find(row.feed()) instanceof Feed feed) {
         feed.had.remove(row.seq());
         gaps.onDamaged(feed, row.arrival());
-        parity.onChanged(feed, row.seq());
+        proofs.onGone(feed, row.seq());
         feed.unshared.remove(row.seq());
         feeds.count(feed, row.seq(), row.bytes(), -1);
       }
@@ -322,7 +321,7 @@ final class Posts {
       remove(row);
       if (feeds.find(row.feed()) instanceof Feed feed) {
         Post post = HeldPost.of(feed, row).post();
-        parity.onChanged(feed, post);
+        proofs.onExpired(feed, post);
         if (!feed.isFile()) {
           onLost(feed, row);
           afterExpiry(feed, post);

@@ -276,6 +276,7 @@ final class Pull {
       case Reply.POST -> note(intake.onPost(asFollow(query), in, false));
       case Reply.NEXT_POST -> note(intake.onPost(asFollow(query), in, true));
       case Reply.CAVEATS -> intake.onCaveats(in);
+      case Reply.PROOF -> note(intake.onProof(asFollow(query), in));
       case Reply.GONE -> note(intake.onGone(in));
       case Reply.SLACK -> slack.read(in);
       case Reply.UNSETTLED -> wasUnsettled = true;

@@ -52,6 +52,9 @@ final class Reply {
   /** Says by how much the messages and values after it may be older than their ages say (X3). */
   static final int SLACK = 11;
 
+  /** A {@link harrow.protocol.kept.Proof} of the last message, which ends its run. */
+  static final int PROOF = 12;
+
   /** A kept message's time left is rounded up to this. */
   static final long LIFE_STEP_US = 100 * MS;
 
