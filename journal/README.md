@@ -50,6 +50,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [Naming the devices that trouble a group without being listed](unlisted-devices.md)
 - [Asking before trusting](asking-before-trusting.md)
 - [One attempt, or one node's word, is no proof](silence-and-one-word.md)
+- [One key for a name, revoked for ever](one-key-for-a-name.md)
 - [Restored authorities](restored-authorities.md)
 
 ### The tree and the change of view
@@ -187,7 +188,6 @@ The reports of the large runs are in [results/](results).
 - [B104](bugs/B104-long-chain.md): the tail of a long chain of links never gets a key
 - [B117](bugs/B117-strangers-use-up-handshakes.md): a stranger uses up a node's handshakes, or its notices
 - [B118](bugs/B118-another-groups-device.md): a device of another group can stop a group that it was not granted
-- [B135](bugs/B135-one-generation-twice.md): of two credentials of one generation, the earlier keeps the later out
 - [B169](bugs/B169-late-more-often.md): two marginal splits are late more often than they were
 - [B176](bugs/B176-site-outrun.md): the sequencer runs a megabyte ahead of a thin site
 - [B193](bugs/B193-flush-behind-bulk.md): other groups' bulk makes a key late at a thin site
@@ -203,11 +203,9 @@ The reports of the large runs are in [results/](results).
 - [B301](bugs/B301-crawl-behind-nat.md): a group crawls behind NAT
 - [B330](bugs/B330-a-metered-day-costs-too-much.md): a metered day costs over 10 MB
 - [B431](bugs/B431-no-clock-before-the-split.md): no clock before the split
-- [B432](bugs/B432-reissued-device-is-owed-nothing.md): reissued device is owed nothing
 - [B435](bugs/B435-time-switched-off.md): time switched off
 - [B437](bugs/B437-value-under-a-revoked-one.md): value under a revoked one
 - [B520](bugs/B520-issued-again-without-its-store.md): issuing a device again abandons what only it holds
-- [B521](bugs/B521-rollback-revokes-too-little.md): a restored deputy, or an authority whose whole disk was rolled back, revokes too little
 - [B522](bugs/B522-asking-breaks-two-figures.md): asking before trusting breaks two figures
 - [B545](bugs/B545-starved-root.md): a starved root keeps its group behind
 - [B666](bugs/B666-node-stops-before-its-consumer.md): A busy consumer that outlives its node repeats what it handles meanwhile
@@ -230,7 +228,6 @@ The reports of the large runs are in [results/](results).
 - [B967](bugs/B967-damaged-signature-of-a-run.md): a damaged message keeps those before it from being passed on
 - [B994](bugs/B994-newcomer-gets-a-needless-gap.md): after a reboot, a newcomer gets a gap for older messages (open if no member knows better)
 - [B998](bugs/B998-commands-wait-for-a-frozen-node.md): commands wait for ever at a frozen node
-- [B1021](bugs/B1021-next-deputy-spares-a-lost-device.md): appointing the next deputy first kept a lost device owed
 - [B1023](bugs/B1023-stamp-freezes-a-key.md): a stamp far ahead freezes a key
 - [B1024](bugs/B1024-unproved-names.md): a member can send under another's name
 - [B1085](bugs/B1085-one-lost-question-lets-a-revoked-device-in.md): one lost question let a revoked device in
@@ -238,7 +235,6 @@ The reports of the large runs are in [results/](results).
 - [B1124](bugs/B1124-upgraded-authority-forgets-a-loss.md): an upgraded authority forgot a loss
 - [B1201](bugs/B1201-stop-at-a-slow-disk.md): a stop leaves a request at a slow disk unanswered
 - [B1260](bugs/B1260-authority-opens-every-store.md): the authority's key opened the store of a key that never left its device
-- [B1261](bugs/B1261-lower-generation-is-deaf.md): a device under a lower generation gets no kept messages
 - [B1262](bugs/B1262-relay-revoked-with-a-device.md): a revocation did not cross a relay that was revoked with it
 - [B1290](bugs/B1290-a-guest-holds-a-roll-call.md): a guest holds roll calls up for eight seconds
 
@@ -261,7 +257,12 @@ Their pages were written while they were open.
 
 - [B734](bugs/B734-signed-again-loses-its-place.md): a message that is signed again loses its place and its receipts
 - [B815](bugs/B815-short-wait-does-not-age.md): a short wait in the network did not age a message
+- [B135](bugs/B135-one-generation-twice.md): of two credentials of one generation, the earlier keeps the later out
+- [B432](bugs/B432-reissued-device-is-owed-nothing.md): reissued device is owed nothing
+- [B521](bugs/B521-rollback-revokes-too-little.md): a restored deputy, or an authority whose whole disk was rolled back, revokes too little
 - [B995](bugs/B995-gap-comes-early.md): a gap said "expired" of messages that had not
+- [B1021](bugs/B1021-next-deputy-spares-a-lost-device.md): appointing the next deputy first kept a lost device owed
+- [B1261](bugs/B1261-lower-generation-is-deaf.md): a device under a lower generation gets no kept messages
 - [B1320](bugs/B1320-order-after-two-freezes.md): an author's order breaks in a merge after a freeze
 - [B1](bugs/B1-false-leave.md): a leave was confirmed, and a member then sealed under the leaver's key
 - [B2](bugs/B2-forgotten-leave.md): a member forgot a leave, and sealed in a view that listed the leaver

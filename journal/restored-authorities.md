@@ -1,5 +1,7 @@
 # Restored authorities
 
+This design has been replaced by [one key for a name](one-key-for-a-name.md).
+
 **The problem.** A revocation voids a name up to a generation, and the ledger says which. A backup cannot know what was signed after it was made.
 So it revoked too little ([B509](bugs/B509-restored-authority-revokes-nothing.md)), and issued credentials that ranked below the ones that they replaced ([B510](bugs/B510-restored-authority-issues-a-deaf-device.md)). The manual's remedy was for the operator to guess a high number.
 

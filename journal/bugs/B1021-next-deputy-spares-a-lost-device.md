@@ -8,6 +8,6 @@
 
 **Fix.** The end spares a name only if the authority itself has issued it since.
 
-**Still open.** The authority cannot know what the second deputy has issued, so such a device counts as lost too, and what it had saved is void. The `access` tester showed that, and the command now warns. Letting any later credential of the same key restore it would also bring back what a thief wrote on a device that was then recovered.
+**Second fix.** The authority cannot know what the second deputy has issued, so such a device counted as lost. Now the operator says which devices are kept, and the end lists their keys. See [One key for a name](../one-key-for-a-name.md).
 
-**Test.** `DeputyTest.itsEndIsALossUnlessTheAuthorityHasIssuedTheNameAgain`. `ReissueTest.whatItSignedStandsIfTheNextDeputyHasIssuedItAgain` is expected to fail.
+**Test.** `ReissueTest.whatItSignedStandsIfTheNextDeputyHasIssuedItAgain`, and `CaTest.aDeputyEndsOnlyOnceEachOfItsNamesIsKeptOrLost`.

@@ -1,4 +1,4 @@
-# B1261: a device under a lower generation gets no kept messages (open)
+# B1261: a device under a lower generation gets no kept messages
 
 **Found by** a tester of the operator's tools, a model.
 
@@ -6,8 +6,6 @@
 
 **Cause.** Members owe a name's messages to the highest generation that they have met, so that an earlier credential cannot stand in for the device. The original counts on from its own ledger, while a copy goes by its clock.
 
-**Done.** The warning and the manual now say to issue the earlier key again, which gives it a higher generation.
+**Fix.** [One key for a name](../one-key-for-a-name.md). Credentials of one key count as one device, whichever is the higher. The lower of two keys is refused, and its status says so.
 
-**Why it is open.** No fix was built. Taking every reissue from the clock would mend the first case. That was tried for [B821](B821-replacement-born-revoked.md), and lets a backup with a slow clock revoke too little.
-
-**Test.** None yet.
+**Test.** `WideningTest`, and `ReissueTest.anEarlierKeyThatIsPutBackIsRefusedAndSaysSo` in `security`.

@@ -10,6 +10,8 @@ Ordering the two by their runs, as twins are, was tried. The marked test then pa
 New pairs come only from a copy that cannot tell that another has issued the name since. Taking every reissue's generation from the clock was built, and would end those, but not the pairs that exist. [B821](B821-replacement-born-revoked.md) says why it was not kept.
 Revoking the name and issuing it again gives the device a later generation.
 
-**Test.** `ReissueTest.norIfBothAreOfOneGeneration`. `norAtANodeThatIsInTheGroupsOfBoth` is expected to fail.
+**Second fix.** [One key for a name](../one-key-for-a-name.md). Every node now refuses the same one of two keys, and that one says so. The first fix serves only two credentials of one key.
+
+**Test.** `ReissueTest.ofTwoKeysOfOneGenerationOneIsRefusedAndSaysSo`.
 
 **Found by** review.

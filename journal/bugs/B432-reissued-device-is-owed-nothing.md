@@ -17,6 +17,8 @@ It is still open for a device that has not done so before the end, and for value
 
 A flag in the revocation would have made older nodes refuse it. Skipping a generation at the reissue, and voiding that one, would have locked a device out if an older ledger had used it.
 
+**Last fix.** The end lists the keys that it spares, so no member takes it for a loss, and nothing is signed again. See [One key for a name](../one-key-for-a-name.md).
+
 **Test.** `ReissueTest` and `EqualRevocationsTest`.
 
 **Found by.** The `operator` tester, a model.

@@ -4,11 +4,10 @@
 
 **How it shows.** After `revoke` at a copy, `issue` at the original succeeds, and that device never joins.
 
-**Cause.** An authority issues by the clock only if its own ledger says that the name is revoked.
+**Cause.** A revoked name is never used again ([One key for a name](../one-key-for-a-name.md)), and a copy refuses the names that it has revoked itself. Its files are the same whether or not another copy has.
 
-**Tried, and undone.** Every reissue took its generation from the clock. The marked test then passed, and so did the other tests of the authority.
-But a name that was only issued again would lose its small generation, which any copy's revocation voids whatever its clock says. A backup with a slow clock would then leave that device in ([B521](B521-rollback-revokes-too-little.md)). A device that is refused says so, and a leak does not.
+**What the device is told.** Its peers refuse it, and `harrow status` and `netcheck` say that it is revoked and needs a new name.
 
-**Why it is open.** Two copies sign the same bytes whichever acts first, unless they read clocks. So without right clocks, a credential that one issues either outlasts the other's revocation in both orders, or in neither. Revoking at the same copy first avoids it.
+**Tried, and undone.** Every reissue took its generation from the clock. A backup with a slow clock then revoked too little ([B521](B521-rollback-revokes-too-little.md)).
 
-**Test.** `RestoredDeputyTest.aReplacementOutlastsWhatAnotherCopyHasRevoked`, which is expected to fail.
+**Test.** `ReissueTest.aDeviceWhoseNameAnotherCopyHasRevokedIsToldSo`. `RestoredDeputyTest.aCopyRefusesANameThatAnotherHasRevoked` is expected to fail.

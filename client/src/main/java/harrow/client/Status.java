@@ -144,7 +144,7 @@ public record Status(
    *
    * @param reach {@code up}, {@code idle}, {@code probing}, {@code no_answer}, {@code one_way},
    *     {@code other_authority}, {@code other_version}, {@code needs_pass}, {@code revoked}, {@code
-   *     name_in_use} or {@code refuses_us}
+   *     name_in_use}, {@code name_taken}, {@code second_key} or {@code refuses_us}
    * @param rttMs the round trip, or 0 if none has been measured
    * @param packetBytes the largest UDP payload that is known to reach it, or 0 if none is
    */

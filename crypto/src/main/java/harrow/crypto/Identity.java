@@ -114,11 +114,9 @@ public final class Identity {
     return this;
   }
 
-  /**
-   * The identity under that credential if it is a later one with all its grants, or else as it is.
-   */
+  /** The identity under that credential if it is a later one of this device, or else as it is. */
   public Identity under(Credential other) {
-    return other.isLaterOfSameDevice(credential) && other.grantsAllOf(credential)
+    return other.isLaterOfSameDevice(credential)
         ? new Identity(key, other, authority, pass, peers, List.of())
         : this;
   }

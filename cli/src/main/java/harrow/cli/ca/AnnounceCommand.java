@@ -53,13 +53,11 @@ final class AnnounceCommand implements Callable<Integer> {
   /**
    * What the node knew.
    *
-   * @param voidBefore for each name, the last generation that it had as revoked already
    * @param uncovered the generation of each name that it still sees with a valid credential
    * @param failures a sentence for each file that could not be read, or that the node objected to,
    *     and for peers that did not confirm
    */
-  record Answer(
-      Map<String, Integer> voidBefore, Map<String, Integer> uncovered, List<String> failures) {}
+  record Answer(Map<String, Integer> uncovered, List<String> failures) {}
 
   private record Statement(Path file, byte[] bytes) {
     String name() {
@@ -74,7 +72,7 @@ final class AnnounceCommand implements Callable<Integer> {
     answer
         .uncovered()
         .forEach((name, generation) ->
-            err.println("warning: unless it is the replacement, " + notShutOut(name, generation)));
+            err.println("warning: unless it is meant to go on, " + notShutOut(name, generation)));
     if (!answer.failures().isEmpty()) {
       throw new IOException(String.join("; ", answer.failures()));
     }
@@ -82,7 +80,7 @@ final class AnnounceCommand implements Callable<Integer> {
   }
 
   static String notShutOut(String name, int generation) {
-    return "%s of generation %d is NOT shut out: run `harrow ca revoke CA_DIR %1$s --generation %2$d`"
+    return "%s of generation %d is NOT shut out: run `harrow ca revoke CA_DIR %1$s` at the authority itself"
         .formatted(name, generation);
   }
 
@@ -156,12 +154,10 @@ final class AnnounceCommand implements Callable<Integer> {
           uncovered.put(name, reissued.get(name));
         } else if (before.revokedUpTo().get(name) instanceof Integer last
             && last.equals(after.revokedUpTo().get(name))) {
-          say.println(
-              "%s knew already that %s is revoked up to generation %d: a replacement that was issued since stays valid"
-                  .formatted(client.node(), name, last));
+          say.println("%s knew already that %s is revoked".formatted(client.node(), name));
         }
       }
-      return new Answer(before.revokedUpTo(), uncovered, failures);
+      return new Answer(uncovered, failures);
     }
   }
 

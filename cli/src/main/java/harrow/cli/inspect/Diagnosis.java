@@ -8,7 +8,7 @@ import java.util.regex.Pattern;
  * Whether this node can talk with a peer, and if not, what to do.
  *
  * @param verdict ok, indirect, unknown, twin, name_in_use, no_answer, one_way, other_authority,
- *     other_version, revoked, refuses_us, needs_pass or not_granted
+ *     other_version, revoked, refuses_us, second_key, name_taken, needs_pass or not_granted
  */
 record Diagnosis(
     String name,
@@ -18,6 +18,8 @@ record Diagnosis(
     int packetBytes,
     Status.Way way,
     String explanation) {
+  static final String REVOKED_CURE =
+      "enrol it under a new name, since a revoked one is never used again, or if it was kept at its deputy's end, give it its new files";
   static final String TWIN_CURE = "switch one off, or enrol each under a name of its own";
 
   /** Judges a device that has just been probed, for these groups. */
@@ -83,12 +85,16 @@ record Diagnosis(
               peer,
               "other_version",
               "it answers, but in another version of the protocol; install the same Harrow on both (see harrow --version)");
-      case "revoked" -> about(peer, "revoked", "its credential was revoked; enrol it anew");
+      case "revoked" -> about(peer, "revoked", "its name was revoked; enrol it under a new one");
       case "refuses_us" ->
+          about(peer, "refuses_us", "it says that THIS node's name was revoked; " + REVOKED_CURE);
+      case "second_key" ->
+          about(peer, "second_key", "another device's key has its name; enrol it under a new one");
+      case "name_taken" ->
           about(
               peer,
-              "refuses_us",
-              "it says that THIS node's credential was revoked; enrol this one anew");
+              "name_taken",
+              "it says that another device's key has THIS node's name; enrol this one under a new name");
       case "needs_pass" ->
           about(
               peer,

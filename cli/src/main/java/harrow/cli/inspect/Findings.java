@@ -22,7 +22,9 @@ final class Findings {
           "revoked",
           "refuses_us",
           "needs_pass",
-          "name_in_use");
+          "name_in_use",
+          "second_key",
+          "name_taken");
 
   private final Map<Target, Status.Peer> found = new LinkedHashMap<>();
 

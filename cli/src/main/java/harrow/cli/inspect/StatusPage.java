@@ -27,11 +27,20 @@ record StatusPage(Status status, boolean all) {
             + status.listen());
     if (status.selfRevoked()) {
       lines.add(
-          Ink.BAD.on("this node's credential is revoked, so no one can hear it: enrol it anew"));
+          Ink.BAD.on(
+              "this node's credential is revoked, so no one can hear it: "
+                  + Diagnosis.REVOKED_CURE));
     } else if (status.peers().stream().anyMatch(peer -> peer.reach().equals("refuses_us"))) {
       // Peers hang up on a revoked node without giving it the revocation.
       lines.add(
-          Ink.BAD.on("a peer says that this node's credential is revoked: if so, enrol it anew"));
+          Ink.BAD.on(
+              "a peer says that this node's credential is revoked: if so, "
+                  + Diagnosis.REVOKED_CURE));
+    }
+    if (status.peers().stream().anyMatch(peer -> peer.reach().equals("name_taken"))) {
+      lines.add(
+          Ink.BAD.on(
+              "a peer says that another device's key has this node's name, and keeps this one out: enrol it under a new name"));
     }
     if (status.peers().stream().anyMatch(peer -> peer.reach().equals("name_in_use"))) {
       lines.add(

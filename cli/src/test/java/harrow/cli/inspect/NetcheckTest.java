@@ -143,7 +143,15 @@ class NetcheckTest {
   void statusSaysWhyAPeerRefusesThisNode() {
     peers.add(peer("cho", "192.0.2.3:7400", "refuses_us"));
     assertThat(new StatusPage(status, false).lines().get(1))
-        .contains("a peer says that this node's credential is revoked");
+        .contains("a peer says that this node's credential is revoked", "under a new name");
+  }
+
+  @Test
+  void soItDoesIfAnotherKeyHasItsName() {
+    peers.add(peer("cho", "192.0.2.3:7400", "name_taken"));
+    assertThat(new StatusPage(status, false).lines().get(1))
+        .contains("another device's key has this node's name", "under a new name");
+    assertThat(verdicts()).contains("cho name_taken");
   }
 
   private List<Diagnosis> diagnoses() {

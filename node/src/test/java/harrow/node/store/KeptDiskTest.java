@@ -77,6 +77,20 @@ class KeptDiskTest extends KeptCamp {
     assertThat(told(bo)).containsExactly("one");
   }
 
+  /** It fetches from outside the view, so no register has told it of the wider credential. */
+  @Test
+  void evenIfItDoesNotKnowOfThatCredential() {
+    widened.put(bo, 1);
+    meet(List.of(ana, bo, cy), List.of());
+    widened.clear();
+    meet(List.of(bo), List.of());
+    send(ana, "one");
+    camp.link(ana, bo);
+    camp.settle();
+
+    assertThat(told(bo)).containsExactly("one");
+  }
+
   @Test
   void aCursorAndWhatWasReadOutlastARestart() {
     MessageId one = send(ana, "one").id("ana");

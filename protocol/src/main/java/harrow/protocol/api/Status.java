@@ -139,6 +139,10 @@ public record Status(
     /** It says that this node is revoked. */
     REFUSES_US,
     /** It says that another running device has this node's name. */
-    NAME_IN_USE
+    NAME_IN_USE,
+    /** Its name belongs to another key. */
+    SECOND_KEY,
+    /** It says that this node's name belongs to another key. */
+    NAME_TAKEN
   }
 }

@@ -288,6 +288,9 @@ public final class Links {
       due.get(i).poller.judge();
     }
     hints.poll();
+    if (station.credentials.takeNewNamesakes()) {
+      expelOutranked();
+    }
     if (station.agenda.due(sweptUs + SWEEP_US)) {
       sweep();
     }
@@ -305,6 +308,16 @@ public final class Links {
   public void expelRevoked() {
     for (Link link : List.copyOf(all())) {
       if (link.isRevoked() && !relays().dismiss(link)) {
+        link.poller.expel();
+      }
+    }
+  }
+
+  private void expelOutranked() {
+    for (Link link : List.copyOf(all())) {
+      if (link.credential() instanceof Credential proved
+          && !isRevoked(proved)
+          && isOutranked(proved)) {
         link.poller.expel();
       }
     }
@@ -458,6 +471,11 @@ public final class Links {
     }
     sessions.expire(nowUs);
     peers.sweep(nowUs);
+  }
+
+  /** L1: its name belongs to another key. */
+  boolean isOutranked(Credential credential) {
+    return station.credentials.isOutranked(credential, this::isRevoked);
   }
 
   boolean isRevoked(@Nullable Credential credential) {

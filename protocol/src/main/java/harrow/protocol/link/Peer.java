@@ -115,6 +115,10 @@ final class Peer {
       return true;
     }
     Credential theirs = rival.credential();
+    if (!theirs.hasKeysOf(credential)) {
+      // The lower of two keys is refused before it comes here.
+      return true;
+    }
     if (theirs.generation() != credential.generation()) {
       return theirs.generation() > credential.generation();
     }

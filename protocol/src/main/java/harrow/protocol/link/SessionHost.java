@@ -60,6 +60,7 @@ final class SessionHost implements Sessions.Host {
       MalformedException.require(
           !name.equals(station.identity.name()) && !links.isRevoked(session.credential()),
           "not a peer");
+      MalformedException.require(!outranked(session.credential()), "its name has another key");
       MalformedException.require(!isRefused(session, true), "its name is in use");
     } catch (MalformedException e) {
       station.counters.count(Counter.HANDSHAKES_REFUSED);
@@ -253,5 +254,10 @@ final class SessionHost implements Sessions.Host {
   @Override
   public boolean revoked(Credential credential) {
     return links.isRevoked(credential);
+  }
+
+  @Override
+  public boolean outranked(Credential credential) {
+    return links.isOutranked(credential);
   }
 }

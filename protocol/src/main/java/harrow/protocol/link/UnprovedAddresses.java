@@ -67,8 +67,8 @@ final class UnprovedAddresses {
   }
 
   /**
-   * Adds them to the named peers. A revocation or a twin that parts a named one from us is said of
-   * it.
+   * Adds them to the named peers. A revocation or a namesake that parts a named one from us is said
+   * of it.
    */
   List<Status.Peer> beside(List<Status.Peer> named, long nowUs) {
     List<Status.Peer> peers = new ArrayList<>(named);
@@ -93,6 +93,8 @@ final class UnprovedAddresses {
   private static boolean explains(Status.Peer stranger, Status.Peer named) {
     return stranger.address().equals(named.address())
         && (stranger.reach() == Reach.NAME_IN_USE
+            || stranger.reach() == Reach.NAME_TAKEN
+            || stranger.reach() == Reach.SECOND_KEY
             || stranger.reach()
                 == (named.reach() == Reach.REVOKED ? Reach.REVOKED : Reach.REFUSES_US));
   }

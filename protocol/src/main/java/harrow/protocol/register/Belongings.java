@@ -57,6 +57,7 @@ public final class Belongings {
         .filter(Sighting::isJoin)
         .forEach(
             each -> generations.put(each.credential().device(), each.credential().generation()));
+    Map<String, Integer> sighted = Map.copyOf(generations);
     from.registrations().stream()
         .filter(Registration::isJoin)
         .forEach(each -> generations.put(each.device(), each.credential().generation()));
@@ -68,7 +69,8 @@ public final class Belongings {
     SequencedMap<String, Belonging.Present> present = new LinkedHashMap<>();
     for (Member member : members) {
       Registration registered = from.find(member.name());
-      present.put(member.name(), presenceOf(member, registered));
+      present.put(
+          member.name(), presenceOf(member, registered, sighted.getOrDefault(member.name(), -1)));
       // The register notes only a few members whose credentials it lacks.
       if (Registration.isJoin(member.serial()) && registered == null) {
         generations.putIfAbsent(member.name(), member.generation());
@@ -82,12 +84,16 @@ public final class Belongings {
     return new Belonging(generations, left, present, from.joinTimes.read());
   }
 
-  /** H2: an old disk may have brought back the credential that the registered one widens. */
-  private Belonging.Present presenceOf(Member member, @Nullable Registration registered) {
+  /** H2: a member counts as the latest credential of its key that the register has. */
+  private Belonging.Present presenceOf(
+      Member member, @Nullable Registration registered, int sighted) {
     Credential held = station.credentials.find(member.credential());
     int generation = member.generation();
     if (held != null && registered != null && isOfSameDevice(registered, held)) {
       generation = registered.credential().generation();
+    }
+    if (held != null && sighted > generation && station.credentials.hasGeneration(held, sighted)) {
+      generation = sighted;
     }
     return new Belonging.Present(generation, member.contact().site(), held);
   }

@@ -117,6 +117,7 @@ final class Register {
   void put(Registration registration) {
     String device = registration.device();
     signed.put(device, registration);
+    station.credentials.noteInUse(registration.credential());
     arrivedUs.put(device, station.nowUs());
     sighted.computeIfPresent(device, (_, seen) -> seen.isCoveredBy(registration) ? null : seen);
     digest = null;

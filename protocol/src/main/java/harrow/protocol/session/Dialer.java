@@ -302,6 +302,7 @@ final class Dialer {
     }
     return switch (refusal[ANSWER_BODY]) {
       case Packets.REASON_REVOKED -> Reach.REFUSES_US;
+      case Packets.REASON_NAME_TAKEN -> Reach.NAME_TAKEN;
       case Packets.REASON_NAME_IN_USE -> Reach.NAME_IN_USE;
       default -> Reach.OTHER_AUTHORITY;
     };

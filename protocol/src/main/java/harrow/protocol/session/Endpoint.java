@@ -166,7 +166,7 @@ final class Endpoint {
       return refuse(from, Reach.REVOKED);
     }
     if (!peer.name().equals(identity.name())) {
-      return new Verdict.Accept(peer);
+      return host.outranked(peer) ? refuse(from, Reach.SECOND_KEY) : new Verdict.Accept(peer);
     }
     boolean isThisNode = Arrays.equals(hello.runKey(), hello(0).runKey());
     return isThisNode ? new Verdict.Ignore() : refuse(from, Reach.NAME_IN_USE);

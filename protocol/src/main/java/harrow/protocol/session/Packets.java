@@ -67,6 +67,8 @@ final class Packets {
   /** S18: the answer of a node with grants to a dial that shows no credential. */
   static final byte REASON_SHOW_CREDENTIAL = 6;
 
+  static final byte REASON_NAME_TAKEN = 7;
+
   private Packets() {}
 
   /**

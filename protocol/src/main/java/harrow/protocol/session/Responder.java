@@ -315,6 +315,7 @@ final class Responder {
         byte reason =
             switch (refuse.why()) {
               case REVOKED -> Packets.REASON_REVOKED;
+              case SECOND_KEY -> Packets.REASON_NAME_TAKEN;
               case NAME_IN_USE -> Packets.REASON_NAME_IN_USE;
               default -> Packets.REASON_OTHER_AUTHORITY;
             };

@@ -137,6 +137,11 @@ public final class Sessions {
     }
 
     boolean revoked(Credential credential);
+
+    /** Whether its name belongs to another key (L1). */
+    default boolean outranked(Credential credential) {
+      return false;
+    }
   }
 
   private final Endpoint endpoint;

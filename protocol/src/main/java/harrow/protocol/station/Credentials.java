@@ -4,8 +4,13 @@ import harrow.crypto.Credential;
 import harrow.crypto.Identity;
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +35,9 @@ public final class Credentials {
   private Identity identity;
   private final LinkedHashMap<CredentialName, Learned> learned =
       new LinkedHashMap<>(16, 0.75f, true);
+  private final Map<String, List<CredentialName>> learnedByDevice = new HashMap<>();
   private long arrivals;
+  private boolean hasNewNamesakes;
 
   Credentials(Identity identity) {
     this.identity = identity;
@@ -60,7 +67,7 @@ public final class Credentials {
       if (held.checked != null) {
         return held.checked;
       }
-      learned.remove(wanted);
+      forget(wanted);
     }
     for (Credential preloaded : identity.peers().issuedTo(wanted.device())) {
       if (wanted.names(preloaded)) {
@@ -75,14 +82,71 @@ public final class Credentials {
     return wanted.names(identity.credential()) ? identity.credential() : null;
   }
 
+  /** Takes one that a link has proved, or that a peer has sent. */
   public void add(Credential credential) {
     CredentialName name = CredentialName.of(credential);
     if (find(name) == null) {
-      Writer out = new Writer(256);
-      name.write(out);
-      put(name, new Learned(out.raw(credential.encode()).toBytes(), credential));
-      arrivals++;
+      learn(credential);
+    } else {
+      noteInUse(name);
     }
+  }
+
+  /**
+   * A device has been seen to use that credential. If it may outrank another, it is kept like one
+   * that was sent: a preloaded one alone shows nothing, since it may never have reached a device.
+   */
+  public void noteInUse(CredentialName name) {
+    if (name.generation() > 0
+        && !learned.containsKey(name)
+        && !name.device().equals(identity.name())
+        && find(name) instanceof Credential preloaded) {
+      learn(preloaded);
+    }
+  }
+
+  private void learn(Credential credential) {
+    CredentialName name = CredentialName.of(credential);
+    Writer out = new Writer(256);
+    name.write(out);
+    put(name, new Learned(out.raw(credential.encode()).toBytes(), credential));
+    arrivals++;
+    hasNewNamesakes |=
+        learnedByDevice.getOrDefault(name.device(), List.of()).size() > 1
+            || !identity.peers().issuedTo(name.device()).stream().allMatch(credential::hasKeysOf);
+  }
+
+  /**
+   * Whether that credential's name belongs to another key (L1). All nodes that know of both keys
+   * choose the same one, whichever is running.
+   */
+  public boolean isOutranked(Credential shown, Predicate<Credential> isRevoked) {
+    return Stream.concat(Stream.of(shown), namesakesOf(shown).filter(isRevoked.negate()))
+        .max(Credential.BY_RANK)
+        .filter(first -> !first.hasKeysOf(shown))
+        .isPresent();
+  }
+
+  /** Whether the device that has that credential is known to have one of that generation too. */
+  public boolean hasGeneration(Credential shown, int generation) {
+    return namesakesOf(shown)
+        .anyMatch(each -> each.generation() == generation && each.hasKeysOf(shown));
+  }
+
+  /** Those in use under its name, and any other that was issued with its very generation. */
+  private Stream<Credential> namesakesOf(Credential shown) {
+    return Stream.concat(
+        List.copyOf(learnedByDevice.getOrDefault(shown.name(), List.of())).stream()
+            .flatMap(name -> Stream.ofNullable(find(name))),
+        identity.peers().issuedTo(shown.name()).stream()
+            .filter(each -> each.generation() == shown.generation()));
+  }
+
+  /** Whether a name may have gained a second key since this was last asked. */
+  public boolean takeNewNamesakes() {
+    boolean has = hasNewNamesakes;
+    hasNewNamesakes = false;
+    return has;
   }
 
   /** Takes one of an earlier run's {@link #records}. */
@@ -91,10 +155,18 @@ public final class Credentials {
   }
 
   private void put(CredentialName name, Learned credential) {
-    learned.put(name, credential);
-    if (learned.size() > MAX_LEARNED) {
-      learned.pollFirstEntry();
+    if (learned.put(name, credential) == null) {
+      learnedByDevice.computeIfAbsent(name.device(), _ -> new ArrayList<>(1)).add(name);
     }
+    if (learned.size() > MAX_LEARNED) {
+      forget(learned.firstEntry().getKey());
+    }
+  }
+
+  private void forget(CredentialName name) {
+    learned.remove(name);
+    learnedByDevice.computeIfPresent(
+        name.device(), (_, names) -> names.remove(name) && names.isEmpty() ? null : names);
   }
 
   /** Of those that it has been sent, in this run or an earlier one. */

@@ -48,6 +48,7 @@ final class OutsideLinks {
   private final String group;
   private final Set<Long> called = new HashSet<>();
   private List<Link> absent = List.of();
+  private Map<String, Integer> registered = Map.of();
   private List<Bulk.Outsider> reported = List.of();
 
   /** What each device has said while it is being vetted (R7). */
@@ -75,6 +76,7 @@ final class OutsideLinks {
     }
     lookUs = station.nowUs() + LOOK_US;
     Belonging belonging = membership.belonging();
+    registered = belonging.generations();
     List<Link> before = absent;
     absent =
         belonging.generations().keySet().stream()
@@ -110,11 +112,19 @@ final class OutsideLinks {
     listener.onOutsiders(group, isMember, reported);
   }
 
+  /** H2: it may run under an earlier credential than the one under which it is listed. */
+  private int generationOf(Credential proved) {
+    int listed = registered.getOrDefault(proved.name(), -1);
+    return listed > proved.generation() && station.credentials.hasGeneration(proved, listed)
+        ? listed
+        : proved.generation();
+  }
+
   private List<Bulk.Outsider> outsiders() {
     return lanes.entrySet().stream()
         .<Bulk.Outsider>mapMulti((each, all) -> {
           if (each.getKey().credential() instanceof Credential proved) {
-            all.accept(new Bulk.Outsider(each.getValue().neighbour, proved.generation()));
+            all.accept(new Bulk.Outsider(each.getValue().neighbour, generationOf(proved)));
           }
         })
         .toList();

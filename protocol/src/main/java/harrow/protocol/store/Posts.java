@@ -2,7 +2,6 @@ package harrow.protocol.store;
 
 import static harrow.protocol.station.Agenda.SECOND;
 
-import harrow.crypto.Credential;
 import harrow.protocol.api.Belonging;
 import harrow.protocol.kept.Attachment;
 import harrow.protocol.kept.Post;
@@ -14,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One group's kept messages, and the rules for what may enter and what must go (H5, H9). */
 final class Posts {
+  /** A name has one key, so a list means this device whichever generation of its name it has. */
+  private static final int ANY_GENERATION = Integer.MAX_VALUE;
+
   /** Sides of a split fill their stores separately, and must still come to hold the same. */
   static final int SLACK = 2;
 
@@ -83,21 +85,13 @@ final class Posts {
   }
 
   long firstToHold(Feed feed) {
-    return feeds.entitlement.firstFor(feed, context.identity().name(), ownGeneration());
+    return feeds.entitlement.firstFor(feed, context.identity().name(), ANY_GENERATION);
   }
 
   /** Whether its author knew of this device from the start. */
   boolean isListed(Feed feed) {
     return feeds.entitlement.lists(
-        feed.header.recipients(), context.identity().name(), ownGeneration());
-  }
-
-  private int ownGeneration() {
-    Credential me = context.identity().credential();
-    return feeds.entitlement.belonging().present().get(me.name())
-            instanceof Belonging.Present listed
-        ? listed.generation()
-        : me.generation();
+        feed.header.recipients(), context.identity().name(), ANY_GENERATION);
   }
 
   /**

@@ -18,7 +18,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** L1: a name was issued again with more groups, and its earlier credential was not revoked. */
+/**
+ * L1: a name was issued again with more groups, and a copy of its key runs under the earlier
+ * credential.
+ */
 class EarlierCredentialTest {
   private static final String OTHER = "ops-command";
 
@@ -30,8 +33,13 @@ class EarlierCredentialTest {
   private void begin(long delayUs, String earlierGrant) {
     mesh = new Mesh(1, delayUs);
     earlier = mesh.enrol("eve", earlierGrant);
-    members = new ArrayList<>(mesh.group("ana", "bo", "cy", "di", "eve"));
-    eve = members.stream().filter(host -> host.name().equals("eve")).findFirst().orElseThrow();
+    members = new ArrayList<>();
+    for (String name : List.of("ana", "bo", "cy", "di")) {
+      members.add(mesh.start(mesh.enrol(name, "ops*"), "").join(GROUP));
+    }
+    eve = mesh.start(issuedAgain("ops*"), "").join(GROUP);
+    members.add(eve);
+    mesh.awaitView(10 * SECOND, members);
     members.forEach(member -> member.join(OTHER));
     mesh.await(10 * SECOND, "the other group", () -> Mesh.shareView(OTHER, members));
     mesh.runFor(5 * SECOND);
@@ -105,16 +113,19 @@ class EarlierCredentialTest {
     begin(5000, GROUP);
     eve.freeze(true);
 
-    assertIsLetInAtOnce(mesh.start(mesh.enrol("eve", grant), "").join(GROUP));
+    assertIsLetInAtOnce(mesh.start(issuedAgain(grant), "").join(GROUP));
   }
 
   @Test
   void norALaterGenerationWithFewer() {
     begin(5000, GROUP);
     eve.freeze(true);
-    mesh.ca.revoke("eve");
 
-    assertIsLetInAtOnce(mesh.start(mesh.enrol("eve", GROUP), "").join(GROUP));
+    assertIsLetInAtOnce(mesh.start(issuedAgain(GROUP), "").join(GROUP));
+  }
+
+  private Identity issuedAgain(String grant) {
+    return earlier.under(mesh.ca.signAgain("eve", List.of(grant)));
   }
 
   private void assertIsLetInAtOnce(Host successor) {

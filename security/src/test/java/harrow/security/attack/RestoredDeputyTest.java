@@ -1,12 +1,14 @@
 package harrow.security.attack;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import harrow.crypto.CertificateAuthority;
 import harrow.crypto.Credential;
 import harrow.crypto.CredentialFiles;
 import harrow.crypto.EarlierAuthority;
 import harrow.crypto.Entropy;
+import harrow.testing.OpenBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -49,6 +51,18 @@ class RestoredDeputyTest {
     assertThat(CredentialFiles.loadCa(original).revoke("ben").covers(stolen))
         .as("the copy's credential is revoked")
         .isTrue();
+  }
+
+  /** Its files are the same whether or not the other has. */
+  @Test
+  @OpenBug(id = "B821", failsWith = "throwable")
+  void aCopyRefusesANameThatAnotherHasRevoked(@TempDir Path disk) throws IOException {
+    authority.issue("ben", OPS, entropy);
+    CredentialFiles.createCa(disk, authority, Optional.empty());
+    authority.revoke("ben");
+
+    assertThatThrownBy(() -> CredentialFiles.loadCa(disk).signAgain("ben", OPS))
+        .hasMessageContaining("never used again");
   }
 
   private void assertRevokesAfterRollback(CertificateAuthority signer, Path home)

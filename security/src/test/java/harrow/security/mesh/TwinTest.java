@@ -54,7 +54,7 @@ class TwinTest {
     Mesh mesh = new Mesh(1, 20 * MS);
     List<Host> others = new ArrayList<>(mesh.sites(2, 3, 5 * SECOND));
     Host first = others.get(place);
-    Identity identity = reissued ? mesh.enrol(first.name(), GROUP) : first.identity();
+    Identity identity = reissued ? issuedAgain(mesh, first.identity()) : first.identity();
     String site = others.get(siteOf).contact().site();
     Host second = mesh.start(identity, site, List.of(others.get(onlyPeer).address())).join(GROUP);
     others.remove(first);
@@ -128,7 +128,7 @@ class TwinTest {
     mesh.eavesdrop(recorded::add);
     mesh.awaitView(Promised.HEAL_US, List.of(ana, earlier));
     earlier.freeze(true);
-    Host later = mesh.start(mesh.enrol("bo", GROUP), "").join(GROUP);
+    Host later = mesh.start(issuedAgain(mesh, earlier.identity()), "").join(GROUP);
     mesh.awaitView(Promised.HEAL_US, List.of(ana, later));
     mesh.runFor(Promised.HEAL_US);
     Address outsider = Address.v4(0x0a000063, 7400);
@@ -180,7 +180,7 @@ class TwinTest {
   private List<Host> amidReplaysOfARefusedTwin(Mesh mesh) {
     Identity earlier = mesh.enrol("bo", GROUP);
     Host ana = mesh.start(mesh.enrol("ana", GROUP), "").join(GROUP);
-    Host bo = mesh.start(mesh.enrol("bo", GROUP), "").join(GROUP);
+    Host bo = mesh.start(issuedAgain(mesh, earlier), "").join(GROUP);
     mesh.awaitView(Promised.HEAL_US, List.of(ana, bo));
     Host twin = mesh.start(earlier, "", List.of(ana.address())).join(GROUP);
     mesh.eavesdrop(sent -> {
@@ -278,6 +278,10 @@ class TwinTest {
           "the halves merge",
           () -> Mesh.shareView(GROUP, all) || Mesh.shareView(GROUP, withTwin));
     }
+  }
+
+  private static Identity issuedAgain(Mesh mesh, Identity device) {
+    return device.under(mesh.ca.signAgain(device.name(), List.of(GROUP)));
   }
 
   private static List<Host> with(List<Host> others, Host one) {

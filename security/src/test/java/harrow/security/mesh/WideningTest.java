@@ -12,7 +12,9 @@ import harrow.crypto.DeviceKey;
 import harrow.crypto.EarlierAuthority;
 import harrow.crypto.Identity;
 import harrow.protocol.api.Belonging;
+import harrow.protocol.api.Bulk;
 import harrow.protocol.api.Counter;
+import harrow.protocol.api.Neighbour;
 import harrow.protocol.api.Priority;
 import harrow.protocol.api.Result;
 import harrow.protocol.frame.DeviceFrame.Widened;
@@ -125,11 +127,48 @@ class WideningTest {
   }
 
   @Test
-  void aReplacedDeviceIsNotOwedWhatItsReplacementIs() {
-    runBoAs(mesh.enrol(bo.name(), GROUP, BOATS));
-    runBoAs(bo.identity());
+  void evenIfTheLaterCredentialHasFewerGroups() {
+    Identity wide = mesh.enrol("dee", GROUP, BOATS);
+    Host first = mesh.start(wide.under(mesh.ca.signAgain("dee", List.of(GROUP))), "far");
+    first.join(GROUP);
+    mesh.runFor(10 * SECOND);
+    first.kill();
+    Host back = mesh.start(wide, "far").join(GROUP);
+    mesh.runFor(20 * SECOND);
 
-    assertBoIsOwedAsOneAndPresentAs(0);
+    back.resign(GROUP);
+    mesh.runFor(10 * SECOND);
+
+    assertThat(ana.engine().bulk().belonging(GROUP).left()).containsExactly("dee");
+  }
+
+  @Test
+  void andCanFetchThemFromOutsideTheView() {
+    Identity narrower = bo.identity();
+    runBoAs(narrower.under(mesh.ca.widen(narrower.credential(), List.of(BOATS))));
+    hosts.remove(1).kill();
+    List<Bulk.Outsider> outsiders = new ArrayList<>();
+    ana.engine()
+        .bulk()
+        .listen(
+            new Bulk.Listener() {
+              @Override
+              public void onNeighbours(String group, Bulk.View view, List<Neighbour> all) {}
+
+              @Override
+              public void onPiece(String group, long neighbour, byte[] piece) {}
+
+              @Override
+              public void onOutsiders(String group, boolean isMember, List<Bulk.Outsider> all) {
+                outsiders.addAll(all);
+              }
+            });
+    ana.engine().bulk().open(GROUP);
+
+    mesh.start(narrower, "far", List.of(ana.address()));
+    mesh.runFor(30 * SECOND);
+
+    assertThat(outsiders).map(Bulk.Outsider::generation).containsOnly(1);
   }
 
   @Test
