@@ -42,6 +42,10 @@ public record Held(SignedRecord record, Credential author, long bornUs, long fre
     return new LiveRecord(ageMs(nowUs), author.encode(), freshUs(nowUs) / MS, record);
   }
 
+  Held moved() {
+    return new Held(record.move(), author, bornUs, freshUntilUs);
+  }
+
   /** Its record, without the payload if that has expired. */
   SignedRecord recordAt(long nowUs) {
     return dueUs() <= nowUs ? record.erase() : record;

@@ -64,6 +64,7 @@ record Reading(Stamp stamp, @Nullable Held latest, @Nullable Held voiding, List<
             new Content(
                 content.kind(), content.timeUs(), told, content.claimant(), content.claimedUs()),
             source.ancestry(),
+            source.moved(),
             source.erased(),
             source.signature(),
             stamp);

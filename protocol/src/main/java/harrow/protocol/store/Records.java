@@ -277,6 +277,8 @@ final class Records {
         rows++) {
       if (shelf.get(slot) instanceof Held held && successors.isVoid(held.author())) {
         var _ = get(held.record().content().kind(), held.record().draft().key());
+        // Damage may have put it in another slot than its own.
+        shelf.remove(slot);
         bytes += held.record().weight();
       }
     }

@@ -41,7 +41,7 @@ final class RevokedValues {
     for (Held held : versions.all()) {
       if (StandIn.voiding(held) instanceof StandIn word
           && devices.add(word.device())
-          && (value == null || timeUs < word.standsFromUs())) {
+          && timeUs < Math.min(word.standsFromUs(), held.record().stamp().timeUs())) {
         over.add(held);
       }
     }

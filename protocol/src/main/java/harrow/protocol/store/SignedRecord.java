@@ -17,10 +17,16 @@ import org.jspecify.annotations.Nullable;
  * record can lose its payload and still prove that it replaced older ones.
  *
  * @param ancestry what a value had seen; null for a claim, and for a value of an earlier format
+ * @param moved whether a value without an ancestry has left the slot that it shared with others
  * @param erased whether the content has that hash in place of its payload
  */
 public record SignedRecord(
-    Content content, @Nullable Ancestry ancestry, boolean erased, byte[] signature, Stamp stamp) {
+    Content content,
+    @Nullable Ancestry ancestry,
+    boolean moved,
+    boolean erased,
+    byte[] signature,
+    Stamp stamp) {
   /**
    * By stamp. Of two copies of one put, one that has expired is the higher, and then one that has
    * seen more.
@@ -29,6 +35,7 @@ public record SignedRecord(
       Comparator.comparingLong((SignedRecord record) -> record.stamp.timeUs())
           .thenComparing(record -> record.stamp.digest(), Long::compareUnsigned)
           .thenComparing(SignedRecord::erased)
+          .thenComparing(SignedRecord::moved)
           .thenComparingInt(record -> record.ancestryOrNone().size())
           .thenComparing(SignedRecord::signature, Arrays::compare);
 
@@ -37,6 +44,7 @@ public record SignedRecord(
   private static final int SIGNATURE_BYTES = 64;
   private static final int ERASED = 1;
   private static final int HAS_ANCESTRY = 2;
+  private static final int MOVED = 4;
 
   /** The highest digest, which only an empty clearing may have. See {@link #retirementOf}. */
   private static final long RETIRED = -1;
@@ -46,7 +54,7 @@ public record SignedRecord(
     byte[] statement = statement(group, author.credential(), hashed(content));
     if (ancestry == null) {
       byte[] signature = author.sign(LABEL, statement);
-      return new SignedRecord(content, null, false, signature, stampOf(content, signature));
+      return new SignedRecord(content, null, false, false, signature, stampOf(content, signature));
     }
     // The stamp leaves the ancestry out, so a put can be repeated once that has been forgotten.
     return signValue(author, statement, content, ancestry, stampOf(content, statement));
@@ -65,7 +73,7 @@ public record SignedRecord(
   private static SignedRecord signValue(
       Identity author, byte[] statement, Content content, Ancestry ancestry, Stamp stamp) {
     byte[] signature = author.sign(VALUE_LABEL, valueStatement(statement, stamp, ancestry));
-    return new SignedRecord(content, ancestry, false, signature, stamp);
+    return new SignedRecord(content, ancestry, false, false, signature, stamp);
   }
 
   private static Stamp stampOf(Content content, byte[] bytes) {
@@ -124,11 +132,23 @@ public record SignedRecord(
   SignedRecord asNoticeOf(Stamp dropped) {
     Content empty =
         new Content(content.kind(), dropped.timeUs(), Draft.clearing(draft().key()), "", 0);
-    return new SignedRecord(empty, Ancestry.NONE, false, signature, dropped);
+    return new SignedRecord(empty, Ancestry.NONE, false, false, signature, dropped);
   }
 
   SignedRecord erase() {
-    return erased ? this : new SignedRecord(hashed(content), ancestry, true, signature, stamp);
+    return erased
+        ? this
+        : new SignedRecord(hashed(content), ancestry, moved, true, signature, stamp);
+  }
+
+  /** The same value of an earlier format, for a slot of its author's. No signature covers that. */
+  SignedRecord move() {
+    return new SignedRecord(content, ancestry, true, erased, signature, stamp);
+  }
+
+  /** Whether it is in the one slot that a key had in earlier formats. */
+  boolean sharesSlot() {
+    return ancestry == null && !moved;
   }
 
   /** Whether it takes the other's place in a slot. */
@@ -138,7 +158,7 @@ public record SignedRecord(
 
   /** A range's fingerprint is the exclusive or of those of its records. */
   public long fingerprint() {
-    return digest(erased ? "harrow erased record" : LABEL, signature);
+    return digest((erased ? "harrow erased record" : LABEL) + (moved ? " moved" : ""), signature);
   }
 
   public Draft draft() {
@@ -156,7 +176,7 @@ public record SignedRecord(
   public byte[] encode() {
     Writer out = new Writer(256 + draft().payload().bytes().length);
     content.write(out);
-    out.u8((erased ? ERASED : 0) | (ancestry == null ? 0 : HAS_ANCESTRY));
+    out.u8((erased ? ERASED : 0) | (moved ? MOVED : 0) | (ancestry == null ? 0 : HAS_ANCESTRY));
     if (ancestry != null) {
       ancestry.write(out.id(stamp.digest()));
     }
@@ -166,15 +186,18 @@ public record SignedRecord(
   /** Throws {@link MalformedException}. It does not check the signature. */
   public static SignedRecord read(Reader in) {
     Content content = Content.read(in);
-    int bits = in.upTo(ERASED | HAS_ANCESTRY);
+    int bits = in.upTo(ERASED | MOVED);
+    require(
+        bits <= ERASED || content.kind() == RecordKind.VALUE, "a claim with the marks of a value");
     boolean erased = (bits & ERASED) != 0;
     require(!erased || content.draft().expires(), "erased, but never expires");
     if ((bits & HAS_ANCESTRY) == 0) {
       byte[] signature = in.raw(SIGNATURE_BYTES);
-      return new SignedRecord(content, null, erased, signature, stampOf(content, signature));
+      return new SignedRecord(
+          content, null, (bits & MOVED) != 0, erased, signature, stampOf(content, signature));
     }
-    require(content.kind() == RecordKind.VALUE, "a claim with an ancestry");
     Stamp stamp = new Stamp(content.timeUs(), in.id());
-    return new SignedRecord(content, Ancestry.read(in), erased, in.raw(SIGNATURE_BYTES), stamp);
+    return new SignedRecord(
+        content, Ancestry.read(in), false, erased, in.raw(SIGNATURE_BYTES), stamp);
   }
 }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** Writes and reads one group's values, of which a key has one for each writer (X12). */
 final class Values {
   /** All of a live message that is neither credential, content nor the entries of an ancestry. */
-  private static final int LIVE_OVERHEAD_BYTES = 92;
+  private static final int LIVE_OVERHEAD_BYTES = 98;
 
   private final Records records;
   private final RevokedValues revoked;
@@ -83,6 +83,7 @@ final class Values {
     long writer =
         held.values().stream()
             .filter(value -> records.hasOwnKey(value.author()))
+            .filter(value -> value.record().stamp().timeUs() > content.timeUs())
             .map(value -> value.record().ancestryOrNone().writer())
             .findFirst()
             .orElseGet(records.shelf::writer);
@@ -93,6 +94,13 @@ final class Values {
   boolean merge(Held offered) {
     Slot key = records.keyOf(offered);
     Versions held = of(key);
+    if (rivalOf(offered, held) instanceof Held rival) {
+      records.onOwnAccord();
+      if (!offered.record().beats(rival.record())) {
+        return merge(offered.moved());
+      }
+      held = apply(held, held.with(rival.moved()));
+    }
     Versions next = held.with(offered);
     if (!next.all().contains(offered) || held.all().contains(offered)) {
       return false;
@@ -106,6 +114,15 @@ final class Values {
     }
     settle(key, held, apply(held, next));
     return true;
+  }
+
+  /** Another device's value in the slot that earlier formats shared, where only one can stay. */
+  private static @Nullable Held rivalOf(Held offered, Versions held) {
+    return held.all().stream()
+        .filter(each -> each.record().sharesSlot() && offered.record().sharesSlot())
+        .filter(each -> !each.author().equals(offered.author()))
+        .findFirst()
+        .orElse(null);
   }
 
   private static Room.Change changeOf(Held added, Versions held, Versions next) {

@@ -62,7 +62,7 @@ final class Versions {
                 .toList());
     List<Held> surplus =
         more.all.stream()
-            .filter(held -> held.author().name().equals(offered.author().name()))
+            .filter(held -> isOf(held, offered.author()) && isOf(offered, held.author()))
             .filter(held -> isVoiding(held) == isVoiding(offered))
             .skip(MAX_OF_DEVICE)
             .toList();
@@ -78,13 +78,14 @@ final class Versions {
     if (!record.beats(earlier.record())) {
       return false;
     }
-    return laneOf(later).equals(laneOf(earlier))
-        || (isOf(earlier, later.author())
-            && !isVoiding(later)
-            && !isVoiding(earlier)
-            && (record.stamp().equals(earlier.record().stamp())
-                || entryOf(later).equals(entryOf(earlier))
-                || isSeen(earlier, seenBy(List.of(later)))));
+    if (laneOf(later).equals(laneOf(earlier))) {
+      return true;
+    }
+    boolean hasSeen =
+        entryOf(later).equals(entryOf(earlier)) || isSeen(earlier, seenBy(List.of(later)));
+    return isOf(earlier, later.author())
+        && (record.stamp().equals(earlier.record().stamp())
+            || (hasSeen && !isVoiding(later) && !isVoiding(earlier)));
   }
 
   /** A stolen credential has no say over the values of a later one. */
@@ -95,12 +96,12 @@ final class Versions {
 
   /** Tells the slots of a key apart. Earlier formats had only one, whose lane is empty. */
   static String laneOf(Held held) {
-    if (!(held.record().ancestry() instanceof Ancestry ancestry)) {
+    if (held.record().sharesSlot()) {
       return "";
     }
     return StandIn.voiding(held) instanceof StandIn voiding
         ? "revoked " + voiding.device()
-        : held.author().name() + " " + held.author().generation() + " " + ancestry.writer();
+        : held.author().name() + " " + held.author().generation() + " " + entryOf(held).writer();
   }
 
   private static boolean isVoiding(Held held) {
