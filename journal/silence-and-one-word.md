@@ -16,7 +16,10 @@ Heals could not get slower ([B522](bugs/B522-asking-breaks-two-figures.md)), so 
 So only one small round trip must succeed in time, out of six, and the handshake and digest that follow have seconds to repair their own losses.
 The price is that whatever sends cookies holds a device up. A dial that either end refuses, or that reaches the node itself, therefore ends that wait.
 
-On the code before, 50 of the 62 cases of the two new tests failed. The loss of any three of the first seven packets between the two nodes now lets nobody in, in all 245 such cases that were run once.
+The first form broke `narrow-radio` (64 kbit/s), where groups never healed in 9 draws of 10. Every cookie drew a handshake even where there was a session, every later repeat was a whole dial, and the repeats went on each second while an answer was coming.
+Now a repeat is always a bare header, only one round has any, and a far peer that has a session is probed and not dialled. The slowest heal there is then 15.2 s, as a mean of two draws, where 14.9 s had been measured before.
+
+On the code before, 50 of the 62 cases of the two new tests failed. The loss of any three of the first seven packets between the two nodes now lets nobody in, in all 245 such cases, which were run once, on the first form.
 A peer that stays unheard for longer than the wait still looks like one that is off. On a path of 650 ms the six questions leave within a few milliseconds, so one burst of loss can take them all.
 
 ## A revoked relay

@@ -197,12 +197,15 @@ public final class Links {
   /**
    * R7: asks whether a node is at that address, at once and however often it has been asked. The
    * question is a dial's bare header, which needs no session and is too small to wait for the
-   * budget. The listener hears of the answer as a delay, and a handshake follows.
+   * budget. The listener hears of the answer as a delay. A handshake follows, unless the peer is
+   * far and has a session, since a thin uplink has no room for needless ones.
    */
   public void hail(Address address) {
-    sessions.dialBriefly(station.nowUs(), address);
-    if (at(address) instanceof Link link && relays().shouldDial(link.peer, false)) {
-      relays().forEachWayTo(link.peer, way -> sessions.dialBriefly(station.nowUs(), way));
+    Link link = at(address);
+    boolean thenDial = link == null || !link.isFar() || !link.hasSession();
+    sessions.hail(station.nowUs(), address, thenDial);
+    if (link != null && relays().shouldDial(link.peer, false)) {
+      relays().forEachWayTo(link.peer, way -> sessions.hail(station.nowUs(), way, thenDial));
     }
   }
 

@@ -225,12 +225,12 @@ public final class Vetter implements Service, Vetting {
         roundUs < countsFromUs ? Math.clamp(countsFromUs, roundUs + SHARED_US, nextUs) : nextUs)) {
       ask(unheard);
     }
-    for (Round round : rounds) {
-      // A round that counts for no device costs no repeats.
-      if (round.askedUs >= countsFromUs && round.takeRepeat(station.agenda)) {
-        repeat(unheard);
-      }
-    }
+    // Only the first round that counts for a device costs repeats.
+    rounds.stream()
+        .filter(round -> round.askedUs >= countsFromUs)
+        .findFirst()
+        .filter(round -> round.takeRepeat(station.agenda))
+        .ifPresent(_ -> repeat(unheard));
     return false;
   }
 
@@ -238,7 +238,10 @@ public final class Vetter implements Service, Vetting {
   private void repeat(List<Address> unheard) {
     knock.run();
     for (Address peer : unheard) {
-      if (!(links.at(peer) instanceof Link link && link.isLively() && !link.isSilent())) {
+      Link link = links.at(peer);
+      if (link != null && link.hasSession() && delayedUs.containsKey(peer)) {
+        link.probe();
+      } else if (link == null || !link.isLively() || link.isSilent()) {
         links.hail(peer);
       }
     }

@@ -106,6 +106,21 @@ final class Dialer {
 
   /** An address that only a forgeable answer has named gets a bare header first (S9). */
   void dial(long nowUs, Address to, @Nullable Address known, boolean hinted) {
+    if (dialOf(nowUs, to) instanceof Dial dial) {
+      repeat(nowUs, dial, known, hinted);
+    }
+  }
+
+  void hail(long nowUs, Address to, boolean thenDial) {
+    if (dialOf(nowUs, to) instanceof Dial dial) {
+      dial.hasCookie = false;
+      Arrays.fill(dial.packet, Packets.INITIATION_COOKIE, Packets.INITIATION_TAG, (byte) 0);
+      repeat(nowUs, dial, null, true);
+      dial.cookieSent = !thenDial;
+    }
+  }
+
+  private @Nullable Dial dialOf(long nowUs, Address to) {
     Dial dial = dials.get(to);
     if (dial == null) {
       boolean toRelay = endpoint.host.wantsPass(to) && !endpoint.avoidsRelays();
@@ -113,9 +128,7 @@ final class Dialer {
           begin(
               nowUs, to, toRelay ? Showing.PASS : endpoint.firstShowing(), Pieces.MAX_PACKET_BYTES);
     }
-    if (dial != null) {
-      repeat(nowUs, dial, known, hinted);
-    }
+    return dial;
   }
 
   /** S18: answers a dial of that length, whose credential is hidden, by one that is no longer. */

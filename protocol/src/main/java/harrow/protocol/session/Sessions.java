@@ -204,6 +204,11 @@ public final class Sessions {
     dialer.dial(nowUs, address, null, true);
   }
 
+  /** Sends a bare header. The host hears of its answer as a delay, and a dial may follow that. */
+  public void hail(long nowUs, Address address, boolean thenDial) {
+    dialer.hail(nowUs, address, thenDial);
+  }
+
   /**
    * Whether the dial of that address was refused by either end, or has reached this node itself.
    * Only whoever saw the dial can forge that.
