@@ -37,6 +37,9 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [Keys on time](keys-on-time.md)
 - [Kept messages for devices that their author had not heard of](left-out-devices.md)
 - [Stores and new keys](stores-and-new-keys.md)
+- [One key for a store](one-key-for-a-store.md)
+- [Damage costs only the damaged record](damage-costs-one-record.md)
+- [Feeds are paged out](paged-feeds.md)
 
 ### Keys and trust
 
@@ -224,8 +227,6 @@ The reports of the large runs are in [results/](results).
 - [B878](bugs/B878-later-verdicts.md): verdicts come later than their tests ask
 - [B879](bugs/B879-a-large-bucket-passes-for-a-wide-uplink.md): a shaper's large bucket passed for a wide uplink
 - [B881](bugs/B881-leavers-dial-across-the-uplinks.md): a mass leave on long paths ended unconfirmed
-- [B962](bugs/B962-damaged-log.md): a damaged log undid saves without a word
-- [B967](bugs/B967-damaged-signature-of-a-run.md): a damaged message keeps those before it from being passed on
 - [B994](bugs/B994-newcomer-gets-a-needless-gap.md): after a reboot, a newcomer gets a gap for older messages (open if no member knows better)
 - [B998](bugs/B998-commands-wait-for-a-frozen-node.md): commands wait for ever at a frozen node
 - [B1023](bugs/B1023-stamp-freezes-a-key.md): a stamp far ahead freezes a key
@@ -789,6 +790,9 @@ Their pages were written while they were open.
 - [B1350](bugs/B1350-a-copy-undoes-a-later-order.md): after a lost PUBACK, a subscriber heard "go, cancel, go"
 - [B1351](bugs/B1351-revoked-author-unmarked.md): `get` and a piped `sub` did not mark a revoked author
 - [B1352](bugs/B1352-keyed-after-its-replacement.md): an MQTT subscriber got a keyed message after its replacement
+- [B962](bugs/B962-damaged-log.md): a damaged log undid saves without a word
+- [B967](bugs/B967-damaged-signature-of-a-run.md): a damaged message keeps those before it from being passed on
+- [B1440](bugs/B1440-feeds-fill-the-heap.md): a node with many small files could never start again
 - [B1560](bugs/B1560-expired-messages-take-room.md): expired positions crowded an order out of an MQTT client's queue
 - [B1561](bugs/B1561-bare-payload-comes-twice.md): a bare payload at QoS 0 could come twice
 - [B1562](bugs/B1562-unknown-fields-are-ignored.md): the socket ignored the fields that it did not know

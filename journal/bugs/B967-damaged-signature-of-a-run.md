@@ -4,7 +4,7 @@
 
 **Cause.** Up to 8 KiB of fetched messages share the last one's signature (H4), which was in that record.
 
-**Fix.** A parity note for each 64 numbers of a feed, over the messages that prove another. A reply makes the damaged one again from that, without a write, and the holder fetches it back like any other.
+**First fix.** A parity note for each 64 numbers of a feed, over the messages that prove another. A reply makes the damaged one again from that, without a write, and the holder fetches it back like any other.
 
 | option | verdict |
 | --- | --- |
@@ -15,8 +15,8 @@
 
 *Cost:* a block is read again in each transaction that adds or expires one of its unsigned messages.
 
-**Still open** for two damaged records in one block, and for what an earlier build fetched. Any other holder mends those.
+That failed at two damaged records in one block. [Digests have replaced it](../damage-costs-one-record.md).
 
-**Test.** `KeptDiskTest.aDamagedMessageTakesNoOthersWithIt` and `ParityTest`, whose `norDoTheyTakeEarlierOnesWithThem` is expected to fail.
+**Test.** `ProofsTest`, and `EarlierFormatsIT` for the parity that is on users' disks.
 
 **Found by.** The store's hunt, seed 5106.
