@@ -14,6 +14,7 @@ import harrow.protocol.station.Station;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -196,12 +197,20 @@ public final class RegisterExchange {
     if (announced.size() > 0 && announced.equals(roster) && mayDifferFromTold()) {
       versionTold = register.version();
       Status.Absence latest = absenceFrom(roster);
-      if (!latest.equals(told)) {
+      if (isNews(latest)) {
         station.effects.emit(new Event.Missing(register.group, announcedView, latest));
       }
       told = latest;
     }
     return changed;
+  }
+
+  /** A confirmation alone is not, since after a split hundreds may trickle in one by one. */
+  private boolean isNews(Status.Absence latest) {
+    return !latest.missing().equals(told.missing())
+        || latest.complete() != told.complete()
+        || !latest.passing().equals(told.passing())
+        || !Set.copyOf(told.unconfirmed()).containsAll(latest.unconfirmed());
   }
 
   private boolean mayDifferFromTold() {
