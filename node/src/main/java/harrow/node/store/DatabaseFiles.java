@@ -92,7 +92,7 @@ final class DatabaseFiles {
   /** Returns the new name of a log that was another file's. */
   Optional<Path> setForeignLogAside() throws IOException {
     int mark = fileMark();
-    int ofLog = logMark().orElse(mark);
+    int ofLog = logMark(Long.MAX_VALUE).orElse(mark);
     marks.add(mark);
     if (ofLog != mark && ofLog >>> 16 != (mark & 0xffff)) {
       return Optional.of(Files.move(log, beside("-foreign-log"), REPLACE_EXISTING));
@@ -126,11 +126,11 @@ final class DatabaseFiles {
   }
 
   /** It is in the log's first copy of page 1. Frames with another salt are of an earlier log. */
-  private Optional<Integer> logMark() throws IOException {
+  private Optional<Integer> logMark(long lastFrameAt) throws IOException {
     try (FileChannel frames = FileChannel.open(log)) {
       Optional<Integer> salt = read(frames, SALT_AT);
       for (long at = FIRST_FRAME_AT;
-          salt.isPresent() && read(frames, at + FRAME_SALT_AT).equals(salt);
+          at <= lastFrameAt && salt.isPresent() && read(frames, at + FRAME_SALT_AT).equals(salt);
           at += FRAME_BYTES) {
         if (read(frames, at).equals(Optional.of(1))) {
           return read(frames, at + FRAME_PAGE_AT + MARK_AT);
@@ -167,7 +167,8 @@ final class DatabaseFiles {
     if (logKey == null || !isInPlace(log, logKey)) {
       return false;
     }
-    return !logMark().map(marks::contains).orElse(true);
+    // This runs around every transaction, and a large one leaves page 1 far into its log.
+    return !logMark(FIRST_FRAME_AT).map(marks::contains).orElse(true);
   }
 
   long bytes() throws IOException {
