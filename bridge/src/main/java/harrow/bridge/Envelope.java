@@ -164,7 +164,11 @@ final class Envelope {
   static Optional<Publication> unwrap(KeptMessage message) {
     Opened opened = unwrap(message.group(), message.payload());
     Publication publication =
-        opened.publication().retained(false).from(message.from(), message.proved());
+        opened
+            .publication()
+            .retained(false)
+            .from(message.from(), message.proved())
+            .surelyFresh(!message.freshFor().isZero());
     if (publication.expiryS().isEmpty()) {
       return Optional.of(publication);
     }

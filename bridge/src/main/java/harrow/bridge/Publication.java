@@ -20,6 +20,7 @@ record Publication(
     String topic, byte[] body, int qos, boolean retain, MqttProperties properties, String origin) {
   private static final long MOST_EXPIRY_S = 0xFFFF_FFFFL;
   private static final String UNPROVED = "harrow-unproved";
+  private static final String MAY_HAVE_EXPIRED = "harrow-may-have-expired";
 
   String group() {
     return Topics.firstLevel(topic);
@@ -56,13 +57,18 @@ record Publication(
     return proved ? this : with(new UserProperty(UNPROVED, device));
   }
 
-  /** Takes that mark off again. */
+  /** Marks it, unless its node can show that it has time left. */
+  Publication surelyFresh(boolean isSure) {
+    return isSure ? this : with(new UserProperty(MAY_HAVE_EXPIRED, "true"));
+  }
+
+  /** Takes those marks off again. */
   Publication unmarked() {
     MqttProperties rest = new MqttProperties();
     for (var property : properties.listAll()) {
       if (property instanceof UserProperties pairs) {
         pairs.value().stream()
-            .filter(pair -> !pair.key.equals(UNPROVED))
+            .filter(pair -> !pair.key.equals(UNPROVED) && !pair.key.equals(MAY_HAVE_EXPIRED))
             .forEach(pair -> rest.add(new UserProperty(pair.key, pair.value)));
       } else {
         rest.add(property);
