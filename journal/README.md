@@ -24,6 +24,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [The client library takes a listener](client-library.md)
 - [The client's path stays JSON](client-path.md)
 - [The page: a feed without queues, and lines that go at most once](web-page.md)
+- [The page: one owner for the group, the draft and the photo](page-owners.md)
 - [When a client stops reading](slow-clients.md)
 - [netcheck watches for six seconds](netcheck.md)
 - [When a kept message stops waiting for its predecessor](author-order.md)
@@ -105,6 +106,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 
 ### The process
 
+- [A socket that only sends](sending-socket.md)
 - [How a node's JVM is set up](jvm.md)
 - [A drill at the start](warm-start.md)
 - [Native cryptography](native-crypto.md)

@@ -155,7 +155,7 @@ class RevocationIT {
     Device ana = machine.device("ana").start();
     Device bo = machine.device("bo").with("peer", ana.listen).start();
     Path file = directory.resolve("thief.revocation");
-    CredentialFiles.saveRevocation(file, machine.ca().revoke("thief"));
+    CredentialFiles.saveRevocation(file, machine.ca().revokeUnchecked("thief"));
     String[] announce = {
       machine.launcher, "ca", "announce", file.toString(), "--socket=" + ana.socket
     };
