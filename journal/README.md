@@ -207,21 +207,15 @@ The reports of the large runs are in [results/](results).
 - [B300](bugs/B300-late-behind-nat.md): views are late behind NAT
 - [B301](bugs/B301-crawl-behind-nat.md): a group crawls behind NAT
 - [B330](bugs/B330-a-metered-day-costs-too-much.md): a metered day costs over 10 MB
-- [B431](bugs/B431-no-clock-before-the-split.md): no clock before the split
 - [B435](bugs/B435-time-switched-off.md): time switched off
-- [B437](bugs/B437-value-under-a-revoked-one.md): value under a revoked one
-- [B520](bugs/B520-issued-again-without-its-store.md): issuing a device again abandons what only it holds
 - [B522](bugs/B522-asking-breaks-two-figures.md): asking before trusting breaks two figures
 - [B545](bugs/B545-starved-root.md): a starved root keeps its group behind
-- [B666](bugs/B666-node-stops-before-its-consumer.md): A busy consumer that outlives its node repeats what it handles meanwhile
 - [B700](bugs/B700-mqtt-client-that-does-not-wait.md): the bridge refuses a client that publishes and closes at once
-- [B748](bugs/B748-author-past-its-share.md): an author past twice its share overflows newcomers
 - [B780](bugs/B780-kept-message-leaves-a-device-out.md): a kept message leaves out a device that first joined on the other side
 - [B783](bugs/B783-one-members-word.md): in a view of two, a list is complete on one member's word (no fix exists)
 - [B785](bugs/B785-one-name-for-two-nodes.md): `netcheck` does not miss the second node of one name (no fix exists)
 - [B813](bugs/B813-liar-confirms-a-leave.md): a lying member can have a leave confirmed
 - [B816](bugs/B816-no-pass-shows-grants.md): a device without a pass shows its groups to a relay
-- [B817](bugs/B817-relay-learns-sites.md): a relay learned sites
 - [B821](bugs/B821-replacement-born-revoked.md): a name that only another copy has revoked is issued void
 - [B840](bugs/B840-default-hold-waited-in-vain.md): under lasting overload, a send waited all its 30 s to be refused
 - [B842](bugs/B842-false-list-released-min-members.md): a false root releases a `min_members` send
@@ -233,12 +227,6 @@ The reports of the large runs are in [results/](results).
 - [B998](bugs/B998-commands-wait-for-a-frozen-node.md): commands wait for ever at a frozen node
 - [B1023](bugs/B1023-stamp-freezes-a-key.md): a stamp far ahead freezes a key
 - [B1024](bugs/B1024-unproved-names.md): a member can send under another's name
-- [B1085](bugs/B1085-one-lost-question-lets-a-revoked-device-in.md): one lost question let a revoked device in
-- [B1112](bugs/B1112-a-pipe-swallows-kept-messages.md): a stopped pipeline lost the kept messages in its pipe
-- [B1124](bugs/B1124-upgraded-authority-forgets-a-loss.md): an upgraded authority forgot a loss
-- [B1201](bugs/B1201-stop-at-a-slow-disk.md): a stop leaves a request at a slow disk unanswered
-- [B1260](bugs/B1260-authority-opens-every-store.md): the authority's key opened the store of a key that never left its device
-- [B1262](bugs/B1262-relay-revoked-with-a-device.md): a revocation did not cross a relay that was revoked with it
 - [B1290](bugs/B1290-a-guest-holds-a-roll-call.md): a guest holds roll calls up for eight seconds
 
 ### Ended by receipts, the register or the store
@@ -798,3 +786,15 @@ Their pages were written while they were open.
 - [B1560](bugs/B1560-expired-messages-take-room.md): expired positions crowded an order out of an MQTT client's queue
 - [B1561](bugs/B1561-bare-payload-comes-twice.md): a bare payload at QoS 0 could come twice
 - [B1562](bugs/B1562-unknown-fields-are-ignored.md): the socket ignored the fields that it did not know
+- [B431](bugs/B431-no-clock-before-the-split.md): no clock before the split
+- [B437](bugs/B437-value-under-a-revoked-one.md): value under a revoked one
+- [B520](bugs/B520-issued-again-without-its-store.md): issuing a device again abandons what only it holds
+- [B666](bugs/B666-node-stops-before-its-consumer.md): A busy consumer that outlives its node repeats what it handles meanwhile
+- [B748](bugs/B748-author-past-its-share.md): an author past twice its share overflows newcomers
+- [B817](bugs/B817-relay-learns-sites.md): a relay learned sites
+- [B1085](bugs/B1085-one-lost-question-lets-a-revoked-device-in.md): one lost question let a revoked device in
+- [B1112](bugs/B1112-a-pipe-swallows-kept-messages.md): a stopped pipeline lost the kept messages in its pipe
+- [B1124](bugs/B1124-upgraded-authority-forgets-a-loss.md): an upgraded authority forgot a loss
+- [B1201](bugs/B1201-stop-at-a-slow-disk.md): a stop leaves a request at a slow disk unanswered
+- [B1260](bugs/B1260-authority-opens-every-store.md): the authority's key opened the store of a key that never left its device
+- [B1262](bugs/B1262-relay-revoked-with-a-device.md): a revocation did not cross a relay that was revoked with it
