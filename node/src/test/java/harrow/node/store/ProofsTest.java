@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.node.store.Camp.Node;
+import harrow.testing.OpenBug;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.Statement;
@@ -62,6 +63,21 @@ class ProofsTest extends KeptCamp {
   void aDamagedRecordCostsOnlyItself(String numbers) throws Exception {
     List<String> sound = damageAndPassOn(numbers);
     assertThat(held(cy)).isEqualTo(sound);
+  }
+
+  @Test
+  @OpenBug(id = "B1450", failsWith = "the damaged one too")
+  void aLoneDamagedRecordIsMadeWholeAgain() throws Exception {
+    damage("30");
+    passOn();
+    assertThat(held(cy)).as("the damaged one too").isEqualTo(orders);
+  }
+
+  @Test
+  void aNewReaderIsToldOfTheOneThatIsLost() throws Exception {
+    damage("30");
+    passOn();
+    assertThat(told(cy)).hasSize(200).containsAll(allBut("30"));
   }
 
   @Test
