@@ -12,6 +12,7 @@ import harrow.protocol.api.Priority;
 import harrow.protocol.kept.Body;
 import harrow.protocol.kept.MessageId;
 import harrow.protocol.store.PostReader;
+import harrow.testing.OpenBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
@@ -71,6 +72,40 @@ class EmptiedAuthorTest extends KeptCamp {
     camp.settle();
     assertThat(List.of(held(ana), held(bo)))
         .allSatisfy(words -> assertThat(words).doesNotContain("go").contains("first", "second"));
+  }
+
+  @Test
+  @OpenBug(id = "B1410", failsWith = "after its replacement")
+  void aBriefReplacementStandsThroughASlowClockAndAReboot() throws IOException {
+    sendAloneUnderASlowClockAndReboot(3);
+    assertThat(List.of(held(ana), held(bo), told(cy)))
+        .as("after its replacement")
+        .allSatisfy(words -> assertThat(words).doesNotContain("go"));
+  }
+
+  @Test
+  @OpenBug(id = "B1411", failsWith = "the author's order")
+  void anEmptiedDiskKeepsItsOrderThroughASlowClockAndAReboot() throws IOException {
+    sendAloneUnderASlowClockAndReboot(HOUR_S);
+    assertThat(List.of(held(ana), held(bo), told(cy)))
+        .as("the author's order")
+        .allSatisfy(words -> assertThat(words).containsSubsequence("first", "second"));
+  }
+
+  private void sendAloneUnderASlowClockAndReboot(int keepS) throws IOException {
+    deliver(ana, send(ana, "go", HOUR_S, "order"), bo);
+    deliver(ana, send(ana, "first"), bo);
+    camp.runFor(SECOND);
+    empty(ana, -600 * SECOND);
+    send(ana, "cancel", keepS, "order");
+    send(ana, "second");
+    camp.settle();
+    ana.reboot();
+    meet(List.of(ana, bo, cy), List.of());
+    camp.link(bo, ana, cy);
+    camp.settle();
+    assertThat(List.of(held(ana), held(bo), told(cy)))
+        .allSatisfy(words -> assertThat(words).contains("first", "second"));
   }
 
   private MessageId sendUnderAnOldTombstone() throws IOException {
