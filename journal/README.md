@@ -228,6 +228,7 @@ The reports of the large runs are in [results/](results).
 - [B1023](bugs/B1023-stamp-freezes-a-key.md): a stamp far ahead freezes a key
 - [B1024](bugs/B1024-unproved-names.md): a member can send under another's name
 - [B1290](bugs/B1290-a-guest-holds-a-roll-call.md): a guest holds roll calls up for eight seconds
+- [B1450](bugs/B1450-a-damaged-message-is-not-restored.md): a lone damaged message is no longer restored
 
 ### Ended by receipts, the register or the store
 
