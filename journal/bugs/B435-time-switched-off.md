@@ -1,4 +1,4 @@
-# B435: time switched off (open without a witness)
+# B435: time switched off (a limit without a witness)
 
 **How it shows.** An order for an hour passes as fresh a day later, if its holder has been off. So does a value. A wait for a hung disk did the same, and now counts.
 
@@ -16,8 +16,10 @@ The word is the very numbers. The highest one, which was passed on already, woul
 
 **The doubt is told.** [`fresh_ms`](../kept-messages-say-what-is-known.md) is 0 once a holder has been rebooted, which `FreshnessTest` shows.
 
-**Still open** until the word comes, which is never if all holders were off. A copy that is only part of the way through its life is not aged either. A member that had seen this node's clock before the reboot could measure the time off against its own uptime. That was not built: it needs the same two nodes to meet on both sides of the reboot, and every row to be written again.
+**A limit** until the word comes, which is never if all holders were off. A copy that is only part of the way through its life is not aged either. A member that had seen this node's clock before the reboot could measure the time off against its own uptime. That was not built: it needs the same two nodes to meet on both sides of the reboot, and every row to be written again.
 
-**Test.** `ExpiryTest.aClockThatIsSetRightAtARebootAgesNothing` and `aWaitForTheDiskCounts`, and for the witness `timeSwitchedOffCountsOnceAMemberHasSeenTheMessageExpire` and the three after it. `OpenStoreBugsTest` has the message and the value, which are expected to fail.
+**Test.** `ExpiryTest.aClockThatIsSetRightAtARebootAgesNothing` and `aWaitForTheDiskCounts`, and for the witness `timeSwitchedOffCountsOnceAMemberHasSeenTheMessageExpire` and the three after it. `FreshnessTest` asserts what is told without one.
+
+**The second reading** found no way to tell the two histories apart: a battery clock's own count can be set too, and a peer that was off knows no more. It did find one false word, since a retained MQTT message bore its most time left with no mark. It now has the same mark as a kept one.
 
 **Found by.** A model that read the documents against the promises. The `b2-store` tester, a model, found the loss.

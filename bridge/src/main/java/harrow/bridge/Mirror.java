@@ -213,7 +213,9 @@ final class Mirror {
     }
     long leftMs = value.expiresIn().get().toMillis();
     long leftS = Math.ceilDiv(leftMs, 1000);
-    Publication left = leftMs == 0 ? publication.asClearing() : publication.expiringIn(leftS);
+    boolean isSure = value.freshFor().filter(Duration::isPositive).isPresent();
+    Publication left =
+        leftMs == 0 ? publication.asClearing() : publication.expiringIn(leftS).surelyFresh(isSure);
     return new Version(value.stamp(), new Dated(left, nowMs + leftMs - 1000 * leftS));
   }
 }
