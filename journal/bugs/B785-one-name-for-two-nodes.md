@@ -9,4 +9,6 @@ The node that answers could list its own addresses, but it does not know those t
 
 **What it says.** `netcheck` used to leave that address out. It now probes it, and calls it `unknown`, which is true in both cases (`NetcheckTest.aNamesSilentAddressIsShownAsUnknown`).
 
-**Test.** `StatusTest.butASecondNodeOfThatNameIs`, which is expected to fail. The test before it has the other case.
+**Test.** `StatusTest.aSecondNodeOfThatNameLooksAlikeAndIsStillListedAsGiven`. The test before it has the other case.
+
+**A second reading** found no way either, so this is a limit. A list of the answering node's own addresses can show that a silent address is no second node, but never that it is one.

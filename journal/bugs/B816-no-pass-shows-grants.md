@@ -11,3 +11,13 @@
 **What is left.** Two devices that have neither a pass nor the fleet key share no secret, so one must show its credential first. A relay on their own network that claims to have grants sends what the other device would, and one that overhears them needs no claim.
 
 **Test.** `RelayPrivacyTest.byDefaultADeviceWithoutAPassShowsARelayNothingAndStillMeetsItsNeighbour` and `norDoesItTakeTheWordOfAPublicAddress`. `norThatOfAPrivateOne` is expected to fail.
+
+**A second reading** tried these, and built none.
+
+| design | why not |
+| --- | --- |
+| An exchange of ephemeral keys before the credential | It stops a relay that only listens. But whoever can overhear the dial can answer it too. |
+| A password exchange on a group's name | A relay that guesses one name, such as `ops`, is shown all the others. A grant with a wildcard has no name to use. |
+| An envelope that only the holder of the authority's signature opens | The sender must know the signed bytes, and those hold the grants. |
+| Such devices meet only with `--show-grants` | A fleet that version 0.1 enrolled would fall apart at the upgrade. |
+| A zero-knowledge proof of holding a signed credential with some grant | This does tell the cases apart. It needs a general proof system over Ed25519 and SHA-512, which none of Harrow's libraries has. |

@@ -140,6 +140,19 @@ class RelayPrivacyTest {
             peer.address().equals(relay.address()) && peer.reach() == Status.Reach.NEEDS_PASS);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"oo", "on", "no"})
+  void norDoesAStrangerReadAnythingOfThatMeeting(String kinds) throws IOException {
+    Machine first = device("device-0", "camp-0", kinds.charAt(0)).start().join(GROUP);
+    device("device-1", "camp-0", kinds.charAt(1)).start(first).join(GROUP);
+    field.await(HEAL_US, "one view", () -> Node.shareView(GROUP, members));
+
+    assertThat(datagrams)
+        .map(RelayPrivacyTest::text)
+        .isNotEmpty()
+        .noneMatch(it -> it.contains(GROUP) || it.contains("device-") || it.contains("camp-"));
+  }
+
   /** That node answers as a relay would that claimed to have grants. */
   @Test
   void norDoesItTakeTheWordOfAPublicAddress() throws IOException {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Status;
-import harrow.testing.OpenBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -46,8 +45,7 @@ class StatusTest {
   }
 
   @Test
-  @OpenBug(id = "B785", failsWith = "the node that is switched off")
-  void butASecondNodeOfThatNameIs() {
+  void aSecondNodeOfThatNameLooksAlikeAndIsStillListedAsGiven() {
     Machine hq = field.add("hq", "west").start();
     Machine spare = field.add("spare", "west").start();
     spare.kill();
@@ -55,7 +53,10 @@ class StatusTest {
     node.engine().seek(field.nowUs(), spare.address(), hq.address());
     field.run(Field.MINUTE);
 
-    assertThat(node.status().peers()).as("the node that is switched off").hasSize(2);
+    assertThat(node.status().peers()).extracting(peer -> peer.name()).containsExactly("hq");
+    assertThat(node.status().givenPeers())
+        .as("what netcheck calls unknown")
+        .contains(spare.address());
   }
 
   @Test
