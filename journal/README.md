@@ -229,7 +229,6 @@ The reports of the large runs are in [results/](results).
 - [B1023](bugs/B1023-stamp-freezes-a-key.md): a stamp far ahead freezes a key
 - [B1024](bugs/B1024-unproved-names.md): a member can send under another's name
 - [B1290](bugs/B1290-a-guest-holds-a-roll-call.md): a guest holds roll calls up for eight seconds
-- [B1450](bugs/B1450-a-damaged-message-is-not-restored.md): a lone damaged message is no longer restored
 
 ### Ended by receipts, the register or the store
 
@@ -798,5 +797,6 @@ Their pages were written while they were open.
 - [B1112](bugs/B1112-a-pipe-swallows-kept-messages.md): a stopped pipeline lost the kept messages in its pipe
 - [B1124](bugs/B1124-upgraded-authority-forgets-a-loss.md): an upgraded authority forgot a loss
 - [B1201](bugs/B1201-stop-at-a-slow-disk.md): a stop leaves a request at a slow disk unanswered
+- [B1450](bugs/B1450-a-damaged-message-is-not-restored.md): a lone damaged message was no longer restored
 - [B1260](bugs/B1260-authority-opens-every-store.md): the authority's key opened the store of a key that never left its device
 - [B1262](bugs/B1262-relay-revoked-with-a-device.md): a revocation did not cross a relay that was revoked with it

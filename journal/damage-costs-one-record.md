@@ -35,5 +35,5 @@ The rate is the same within the noise, and the processors bound it here. The oth
 The digests and the signature of each 64 numbers are in one note, which is written twice, as a feed's header is. That is some 36 bytes on the disk for each fetched message, and two writes for each block in a commit. They cross the wire only in the place of a lost message.
 Any number of damaged messages cost only themselves. Losing both copies of the note and a message of that block strands the earlier ones of its run.
 
-**What was given up.** Parity made one damaged message in 64 whole again at its only holder. It is now lost, with a gap, as one that came live always was.
-Messages that were signed before format 4 have no digest. A holder that has their signatures sends each. Those that an earlier version fetched keep their parity, and so its limit, until they expire, and whoever is given them gets no parity.
+**What was given up.** Parity made one damaged message in 64 whole again at its only holder. Without it that one was lost, so [parity has come back](bugs/B1450-a-damaged-message-is-not-restored.md) beside the digests.
+Messages that were signed before format 4 have no digest. A holder that has their signatures sends each. Those that an earlier version fetched keep their parity, and so its limit, until they expire.

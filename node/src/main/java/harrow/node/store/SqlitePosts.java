@@ -240,6 +240,7 @@ final class SqlitePosts implements PostStorage {
               feed,
               seq,
               row.getLong(5),
+              row.getBoolean(6),
               sealed == null ? 0 : Math.max(0, sealed.length - Sealer.OVERHEAD_BYTES)));
     }
     return null;

@@ -43,6 +43,8 @@ class CursorsTest extends KeptCamp {
     camp.link(ana, bo);
     camp.settle();
     Cursor hadIt = after(bo, null).next();
+    // With its parity it would be whole again before any reader had to skip it.
+    damage(bo, "UPDATE notes SET sealed = x'00' WHERE kind = 48");
     damage(bo, "UPDATE posts SET sealed = zeroblob(length(sealed)) WHERE seq = 2");
     Cursor skippedIt = Cursor.parse(after(bo, null).next().text());
     hadIt = after(bo, hadIt).next();

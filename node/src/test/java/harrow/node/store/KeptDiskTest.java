@@ -378,6 +378,6 @@ class KeptDiskTest extends KeptCamp {
     camp.link(bo, cy);
     camp.settle();
 
-    assertThat(held(cy)).isEqualTo(orders.subList(0, 2));
+    assertThat(held(cy)).isEqualTo(orders);
   }
 }

@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.node.store.Camp.Node;
-import harrow.testing.OpenBug;
+import harrow.protocol.store.PostReader.Moment;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.Statement;
@@ -48,33 +48,82 @@ class ProofsTest extends KeptCamp {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {
-        "1",
-        "2",
-        "63",
-        "64",
-        "65",
-        "128",
-        "200",
-        "5, 7",
-        "10, 100, 150",
-        "61, 62, 63, 64, 65"
-      })
-  void aDamagedRecordCostsOnlyItself(String numbers) throws Exception {
+      strings = {"1", "2", "63", "64", "65", "127", "128", "129", "200", "64, 65", "10, 100, 150"})
+  void oneInEachBlockIsPassedOnAllTheSameAndComesBack(String numbers) throws Exception {
+    damage(numbers);
+    passOn();
+    assertThat(told(cy)).isEqualTo(orders);
+    assertThat(held(bo)).isEqualTo(orders);
+  }
+
+  @Test
+  void soIsOneThatAReaderHasFoundFirst() throws Exception {
+    damage("30");
+    assertThat(told(bo)).isEqualTo(orders);
+    passOn();
+    assertThat(told(cy)).isEqualTo(orders);
+  }
+
+  @Test
+  void andThenAnotherOfItsBlock() throws Exception {
+    damage("30");
+    assertThat(logged(bo)).isEqualTo(orders);
+    damage("31");
+    assertThat(logged(bo)).isEqualTo(orders);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"due_us = due_us + 1", "seq = 1 << 20"})
+  void orOneThatIsDamagedOutsideItsSeal(String change) throws Exception {
+    assertThat(update("UPDATE posts SET " + change + " WHERE seq = 30")).isOne();
+    restartBo();
+    passOn();
+    assertThat(told(cy)).isEqualTo(orders);
+  }
+
+  /** One that still waits for its turn when it expires is rewritten, and the other is removed. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void orOneWhoseBlockHasPartlyExpiredSince(boolean hadItsTurn) throws Exception {
+    ana.start();
+    meet(List.of(ana, bo, cy), List.of());
+    ana.tell(replica -> send(ana, replica, "brief", 60, ""));
+    orders.addAll(sendMany(ana, "later", 5));
+    camp.link(ana, bo);
+    camp.settle();
+    ana.kill();
+    if (hadItsTurn) {
+      meet(List.of(bo, cy), List.of());
+      skip(5);
+      assertThat(told(bo)).contains("brief");
+    }
+    String last = "SELECT max(rowid) FROM posts";
+    assertThat(update("UPDATE posts SET sealed = x'00' WHERE rowid = (" + last + ")")).isOne();
+    restartBo();
+    skip(61);
+    assertThat(logged(bo)).containsAll(orders);
+    skip(11);
+    assertThat(logged(bo)).isEqualTo(orders);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1", "2", "63", "64", "65", "128", "200", "10, 100, 150"})
+  void withoutItsParityADamagedRecordCostsOnlyItself(String numbers) throws Exception {
+    damageParity();
+    List<String> sound = damageAndPassOn(numbers);
+    assertThat(held(cy)).isEqualTo(sound);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"5, 7", "61, 62, 63, 64, 65, 66"})
+  void asDoSeveralInOneBlock(String numbers) throws Exception {
     List<String> sound = damageAndPassOn(numbers);
     assertThat(held(cy)).isEqualTo(sound);
   }
 
   @Test
-  @OpenBug(id = "B1450", failsWith = "the damaged one too")
-  void aLoneDamagedRecordIsMadeWholeAgain() throws Exception {
-    damage("30");
-    passOn();
-    assertThat(held(cy)).as("the damaged one too").isEqualTo(orders);
-  }
-
-  @Test
   void aNewReaderIsToldOfTheOneThatIsLost() throws Exception {
+    damageParity();
     damage("30");
     passOn();
     assertThat(told(cy)).hasSize(200).containsAll(allBut("30"));
@@ -90,6 +139,7 @@ class ProofsTest extends KeptCamp {
 
   @Test
   void orAReaderHasFoundItFirst() throws Exception {
+    damageParity();
     damage("30");
     assertThat(held(bo)).hasSize(199);
     passOn();
@@ -104,7 +154,7 @@ class ProofsTest extends KeptCamp {
                 "UPDATE notes SET sealed = zeroblob(length(sealed)) WHERE kind = 41 AND id %s (SELECT avg(id + 0.0) FROM notes WHERE kind = 41)"
                     .formatted(copy == 0 ? "<" : ">")))
         .isEqualTo(4);
-    List<String> sound = damageAndPassOn("5, 7, 100");
+    List<String> sound = damageAndPassOn("5, 7, 100, 102");
     assertThat(held(cy)).isEqualTo(sound);
   }
 
@@ -133,7 +183,11 @@ class ProofsTest extends KeptCamp {
   void nothingOfAMessageOutlastsItsExpiry() throws Exception {
     damage("30");
     skip(HOUR_S);
-    assertThat(update("DELETE FROM notes WHERE kind = 41")).isZero();
+    assertThat(update("DELETE FROM notes WHERE kind IN (41, 48)")).isZero();
+  }
+
+  private static List<String> logged(Node node) {
+    return words(node.with(replica -> replica.kept().reader().log(Moment.START, Long.MAX_VALUE)));
   }
 
   private void passOn() {
@@ -148,6 +202,14 @@ class ProofsTest extends KeptCamp {
                     + numbers
                     + ")"))
         .isPositive();
+    restartBo();
+  }
+
+  private void damageParity() throws Exception {
+    assertThat(update("UPDATE notes SET sealed = x'00' WHERE kind = 48")).isEqualTo(4);
+  }
+
+  private void restartBo() {
     bo.start();
     meet(List.of(bo, cy), List.of());
   }

@@ -65,6 +65,7 @@ final class AuthorOrder {
   private final Reach reach;
 
   private final KeptGaps gaps;
+  private final Parity parity;
   private final Records records;
   private final PostStorage rows;
   private final Feeds feeds;
@@ -95,7 +96,9 @@ final class AuthorOrder {
       Arrivals arrivals,
       Omissions omissions,
       FarHolders farHolders,
-      KeptGaps gaps) {
+      KeptGaps gaps,
+      Parity parity) {
+    this.parity = parity;
     this.gaps = gaps;
     this.self = self;
     this.reach = reach;
@@ -423,6 +426,7 @@ final class AuthorOrder {
     rows.place(row.feed(), row.seq(), release(held.feed(), held.post(), row.unread()));
     if (row.dueUs() < records.nowUs() + READING_US / 50) {
       long leftUs = held.leftUs(records.nowUs());
+      parity.onOutdated(held.feed(), row);
       rows.rewrite(
           row.feed(),
           row.seq(),

@@ -162,10 +162,9 @@ final class FeedReply {
    */
   private long giveRows(Feed feed, long from, long to) {
     long[] left = {Long.MAX_VALUE};
-    posts.rows.inFeed(
-        feed.key(),
+    posts.parity.inFeed(
+        feed,
         from,
-        Long.MAX_VALUE,
         row -> {
           // A message without a signature needs those after it, even if the asker has them.
           boolean wanted =

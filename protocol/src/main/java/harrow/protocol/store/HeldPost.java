@@ -38,6 +38,14 @@ record HeldPost(
     return marked;
   }
 
+  static boolean isLate(byte[] encoded) {
+    return (encoded[encoded.length - 1] & LATE) != 0;
+  }
+
+  static Post postIn(Feed feed, byte[] encoded) {
+    return Post.read(new Reader(encoded), feed.header, Digest.NONE);
+  }
+
   static HeldPost of(Feed feed, PostStorage.Row row) {
     Reader in = new Reader(row.bytes());
     Post post = Post.read(in, feed.header, Digest.NONE);

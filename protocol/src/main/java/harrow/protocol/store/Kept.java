@@ -277,6 +277,7 @@ public final class Kept {
     if (loaded != null) {
       live.beforeCommit();
       loaded.posts.proofs.save();
+      loaded.posts.parity.save();
       loaded.posts.order.overtaken.save();
       changed |= loaded.posts.feeds.save();
       changed |= loaded.posts.arrivals.save();

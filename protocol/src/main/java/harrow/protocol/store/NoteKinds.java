@@ -14,13 +14,14 @@ public final class NoteKinds {
   static final int FEED_HEADER = 9;
   static final int FEED_RUN_STATE = 40;
   static final int PROOFS = 41;
+  static final int PARITY = 48;
   static final int FORMAT_3_OVERWRITTEN = 14;
   static final int FORMAT_3_OWN_VALUE = 15;
   static final int EXPIRED_KEY = 16;
   static final int SUCCESSOR = 17;
   // 18 was used until format 3.
   static final int LOSS = 19;
-  static final int PARITY = 20;
+  static final int FORMAT_3_PARITY = 20;
   static final int OVERTAKEN = 21;
   static final int LAST_SEEN = 40;
 

@@ -220,9 +220,12 @@ public final class PostReader {
 
   /** The same as {@link #byTime}, and its last page ends with {@link #lacking}. */
   public Page<Moment> log(Moment after, long maxBytes) {
-    Page<Moment> page = byTime(after, maxBytes);
+    Page<Moment> page;
+    do {
+      // A message that is mended leaves no gap, so its page must have it.
+      page = byTime(after, maxBytes);
+    } while (posts.removeDamaged());
     if (page.last()) {
-      var _ = posts.removeDamaged();
       page.entries().addAll(lacking());
     }
     return page;

@@ -26,7 +26,7 @@ public interface PostStorage {
       long feed, long seq, long timeUs, long dueUs, long arrival, boolean unread, byte[] bytes) {}
 
   /** A row that could not be read, and has been removed. */
-  record Damage(long feed, long seq, long arrival, int bytes) {}
+  record Damage(long feed, long seq, long arrival, boolean unread, int bytes) {}
 
   /** The key may be empty. */
   void add(Row row, String author, String key);

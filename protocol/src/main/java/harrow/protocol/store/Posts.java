@@ -39,6 +39,7 @@ final class Posts {
   final KeptGaps gaps;
   final TimeOff timeOff;
   final Proofs proofs;
+  final Parity parity;
   private final Replicas.Context context;
   private final Reach reach;
   private final EmptyFeeds emptyFeeds;
@@ -58,6 +59,7 @@ final class Posts {
     arrivals = new Arrivals(records.shelf);
     keys = new Keys(records, feeds);
     proofs = new Proofs(records.shelf);
+    parity = new Parity(records);
     timeOff = new TimeOff(this);
     farHolders = new FarHolders(this, reach);
     amendments = new Amendments(context, this);
@@ -73,7 +75,8 @@ final class Posts {
             arrivals,
             omissions,
             farHolders,
-            gaps);
+            gaps,
+            parity);
     dueUs = rows.nextDueUs();
     records.savedClock.load();
     feeds.all().forEach(feed -> records.postClock().follow(feed.latestUs));
@@ -159,6 +162,9 @@ final class Posts {
 
   /** Gives a row another expiry, and those bytes. */
   void expireAt(PostStorage.Row row, long untilUs, byte[] bytes) {
+    if (feeds.find(row.feed()) instanceof Feed feed) {
+      parity.onOutdated(feed, row);
+    }
     rows.rewrite(row.feed(), row.seq(), untilUs, bytes);
     dueUs = Math.min(dueUs, untilUs);
   }
@@ -188,6 +194,7 @@ final class Posts {
         author,
         key);
     feeds.count(feed, post.seq(), bytes.length, 1);
+    parity.onAdded(feed, post.seq(), bytes);
     dueUs = Math.min(dueUs, itsDueUs);
   }
 
@@ -226,6 +233,7 @@ final class Posts {
   private void remove(PostStorage.Row row) {
     rows.remove(row.feed(), row.seq());
     if (feeds.find(row.feed()) instanceof Feed feed) {
+      parity.onOutdated(feed, row);
       feed.unshared.remove(row.seq());
       feeds.count(feed, row.seq(), row.bytes().length, -1);
     }
@@ -263,21 +271,59 @@ final class Posts {
     return found;
   }
 
-  /** Removes the damaged messages that scans have met, and returns whether there were any. */
+  /**
+   * Mends or removes the damaged messages that scans have met, and returns whether there were any.
+   */
   boolean removeDamaged() {
     List<PostStorage.Damage> damaged = rows.removeDamaged();
     for (PostStorage.Damage row : damaged) {
       hasDamage = true;
-      arrivals.holes.add(row.feed(), row.seq(), row.arrival());
-      if (feeds.find(row.feed()) instanceof Feed feed) {
-        feed.had.remove(row.seq());
-        gaps.onDamaged(feed, row.arrival());
-        proofs.onGone(feed, row.seq());
-        feed.unshared.remove(row.seq());
-        feeds.count(feed, row.seq(), row.bytes(), -1);
+      if (!(feeds.find(row.feed()) instanceof Feed feed)) {
+        arrivals.holes.add(row.feed(), row.seq(), row.arrival());
+      } else if (parity.onDamaged(feed, row.seq()) instanceof PostStorage.Row restored) {
+        mend(row, HeldPost.of(feed, restored));
+      } else {
+        forget(feed, row);
       }
     }
     return !damaged.isEmpty();
+  }
+
+  private void forget(Feed feed, PostStorage.Damage row) {
+    arrivals.holes.add(row.feed(), row.seq(), row.arrival());
+    feed.had.remove(row.seq());
+    gaps.onDamaged(feed, row.arrival());
+    proofs.onGone(feed, row.seq());
+    feed.unshared.remove(row.seq());
+    feeds.count(feed, row.seq(), row.bytes(), -1);
+  }
+
+  /** It keeps its arrival, so readers notice nothing. One that had none yet comes anew. */
+  private void mend(PostStorage.Damage damage, HeldPost held) {
+    Feed feed = held.feed();
+    Post post = held.post();
+    long leftUs = held.row().dueUs() - records.nowUs();
+    // While it was damaged, this node may have heard that it has expired elsewhere.
+    leftUs = feed.gone.contains(post.seq()) ? timeOff.leftUs(post, Math.max(0, leftUs)) : leftUs;
+    if (damage.arrival() <= 0 || damage.arrival() > arrivals.last()) {
+      forget(feed, damage);
+      add(feed, post, leftUs, Freshness.load(held.freshness(), records.shelf), true);
+      return;
+    }
+    long untilUs = records.nowUs() + leftUs;
+    byte[] bytes = held.row().bytes();
+    rows.add(
+        new PostStorage.Row(
+            feed.key(),
+            post.seq(),
+            post.timeUs(),
+            untilUs,
+            damage.arrival(),
+            damage.unread(),
+            bytes),
+        feed.author.name(),
+        Keys.of(feed, post));
+    dueUs = Math.min(dueUs, untilUs);
   }
 
   /** Does what is due, and returns when more will be. */

@@ -33,14 +33,14 @@ final class Proofs {
   private record Stub(Digest digest, byte[] signature) {}
 
   private final GroupStorage shelf;
-  private final Parity parity;
+  private final Format3Parity parity;
 
   /** The blocks that the open transaction has changed, with their new stubs by number. */
   private final Map<Block, Map<Long, Stub>> changed = new LinkedHashMap<>();
 
   Proofs(GroupStorage shelf) {
     this.shelf = shelf;
-    parity = new Parity(shelf);
+    parity = new Format3Parity(shelf);
   }
 
   /** It takes a proof, which has been checked, of the message with that number. */
