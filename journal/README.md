@@ -55,6 +55,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [Asking before trusting](asking-before-trusting.md)
 - [One attempt, or one node's word, is no proof](silence-and-one-word.md)
 - [One key for a name, revoked for ever](one-key-for-a-name.md)
+- [A deputy revokes for ever](deputies-revoke-for-ever.md): why its end undoes no revocation, and what that costs
 - [Restored authorities](restored-authorities.md)
 
 ### The tree and the change of view
@@ -217,7 +218,8 @@ The reports of the large runs are in [results/](results).
 - [B785](bugs/B785-one-name-for-two-nodes.md): `netcheck` does not miss the second node of one name (no fix exists)
 - [B813](bugs/B813-liar-confirms-a-leave.md): a lying member can have a leave confirmed
 - [B816](bugs/B816-no-pass-shows-grants.md): a device without a pass shows its groups to a relay
-- [B821](bugs/B821-replacement-born-revoked.md): a name that only another copy has revoked is issued void
+- [B821](bugs/B821-replacement-born-revoked.md): a name that only another copy has revoked is issued void (no fix exists)
+- [B1600](bugs/B1600-ended-deputy-revokes.md): an ended deputy can revoke a kept device through a node that has not heard
 - [B840](bugs/B840-default-hold-waited-in-vain.md): under lasting overload, a send waited all its 30 s to be refused
 - [B842](bugs/B842-false-list-released-min-members.md): a false root releases a `min_members` send
 - [B849](bugs/B849-slow-cores-fall-behind.md): large, busy groups fall behind on slow cores

@@ -1,4 +1,4 @@
-# B821: a name that only another copy has revoked is issued void (open)
+# B821: a name that only another copy has revoked is issued void (no fix exists)
 
 **Found by** a tester of the fixes, a model.
 
@@ -10,4 +10,7 @@
 
 **Tried, and undone.** Every reissue took its generation from the clock. A backup with a slow clock then revoked too little ([B521](B521-rollback-revokes-too-little.md)).
 
-**Test.** `ReissueTest.aDeviceWhoseNameAnotherCopyHasRevokedIsToldSo`. `RestoredDeputyTest.aCopyRefusesANameThatAnotherHasRevoked` is expected to fail.
+**Second reading.** The two cases are a copy whose original has revoked the name, and one whose original has not. Their files are equal, so no offline command can refuse only the first.
+The credential could be made valid in both, if revocations named keys. But a copy could then not revoke a key that it never saw (B521), and issuing again would let a thief back in. Void is the safe answer, and the device is told.
+
+**Test.** `ReissueTest.aDeviceWhoseNameAnotherCopyHasRevokedIsToldSo`, and `RestoredDeputyTest.whatACopySignsForANameThatAnotherHasRevokedIsVoid`.

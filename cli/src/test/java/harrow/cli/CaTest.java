@@ -339,10 +339,35 @@ class CaTest {
   }
 
   @Test
+  void withNoListItKeepsJustWhatTheAuthorityHasIssuedSince() throws IOException {
+    succeed("appoint ~/ca north --groups ops --out ~ ana ben cho");
+    var held = identity("keys/ben").credential();
+    assertThat(run("issue ~/ca --groups ops --out ~/keys ben").exit()).isZero();
+
+    assertThat(succeed("revoke ~/ca --deputy north --out ~")).contains("for ever: ana cho");
+
+    assertThat(show("~/ca").get("revoked")).hasToString("[\"ana\",\"cho\"]");
+    assertThat(revocationOf("ana").generation()).isEqualTo(Revocation.FOR_EVER);
+    assertThat(revocationOfBen().covers(held) && revocationOfBen().spares(held)).isTrue();
+    assertThat(revocationOfBen().covers(identity("keys/ben").credential())).isFalse();
+  }
+
+  @Test
+  void butItAsksAboutANameThatALaterDeputyHas() throws IOException {
+    succeed("appoint ~/ca north --groups ops --out ~ ben cho");
+    succeed("appoint ~/ca south --groups ops --out ~ cho");
+    JsonNode before = show("~/ca");
+
+    assertThat(run("revoke ~/ca --deputy north --out ~").err()).contains("what becomes of cho:");
+
+    assertThat(show("~/ca")).isEqualTo(before);
+  }
+
+  @Test
   void anAuthorityListsItsDeputies() throws IOException {
     succeed("appoint ~/ca north --groups ops-* --out ~ cho dev");
     succeed("appoint ~/ca south --groups medics --out ~ eve");
-    succeed("revoke ~/ca --deputy north --rest-lost --out ~");
+    succeed("revoke ~/ca --deputy north --out ~");
 
     assertThat(succeed("show ~/ca").lines())
         .endsWith(

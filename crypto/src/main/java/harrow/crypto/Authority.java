@@ -38,8 +38,11 @@ public final class Authority {
         .filter(it ->
             ((it.generation() + 1) % Credential.BLOCK == 0 && !it.sparesKeys())
                 || Statement.signedBy(publicKey, encoded))
-        .filter(
-            it -> vouchesFor(Statement.REVOCATION, encoded, it.name(), it.generation(), List.of()));
+        .filter(it -> {
+          // Any warrant for a name lets its deputy revoke it for ever (R8).
+          int generation = it.generation() == Revocation.FOR_EVER ? 0 : it.generation();
+          return vouchesFor(Statement.REVOCATION, encoded, it.name(), generation, List.of());
+        });
   }
 
   /** Empty unless the bytes are a bundle that this authority signed. It keeps the array. */

@@ -124,14 +124,12 @@ public final class CertificateAuthority {
   }
 
   /**
-   * A view lists a name and a generation, so each credential gets a new one (R3). The authority
-   * stays within the warrant of a name's deputy, which can therefore still revoke the device. A
-   * deputy begins beyond its predecessors' warrants, so that it outlasts their ends.
+   * A view lists a name and a generation, so each credential gets a new one (R3). It lies beyond
+   * the warrants that the signer knows others to have, and so outlasts their ends.
    */
   private Credential signNext(String name, PublicKeys keys, List<String> grants) {
     LedgerEntry entry = entryOf(name);
-    int last = isDeputy() ? Math.max(entry.generation(), entry.reserved()) : entry.generation();
-    return signAt(last + 1, name, keys, grants);
+    return signAt(Math.max(entry.generation(), entry.reserved()) + 1, name, keys, grants);
   }
 
   Credential signAt(int generation, String name, PublicKeys keys, List<String> grants) {
@@ -223,18 +221,17 @@ public final class CertificateAuthority {
   }
 
   /**
-   * Voids every generation of a name, or from a deputy every one that it can sign. The statement
-   * does not depend on the ledger, so every copy signs the same.
+   * Voids every generation of a name. The statement does not depend on the ledger, so every copy
+   * signs the same.
    */
   public Revocation revokeUnchecked(String name) {
-    int last = isDeputy() ? warrantOf(name).lastUsable() : Revocation.FOR_EVER;
-    Revocation revocation = signRevocation(name, last, List.of());
+    Revocation revocation = signRevocation(name, Revocation.FOR_EVER, List.of());
     ledger.put(name, entryOf(name).asRevoked());
     return revocation;
   }
 
   Revocation signRevocation(String name, int generation, List<PublicKeys> spared) {
-    Optional<Warrant> warrant = warrantFor(name, generation, List.of());
+    Optional<Warrant> warrant = warrantFor(name, 0, List.of());
     return Revocation.sign(key, warrant, name, generation, spared);
   }
 
@@ -297,6 +294,25 @@ public final class CertificateAuthority {
     }
     int last = Math.max(entryOf(name).generation(), endOfBlock(warrant.lastGeneration()));
     return new Kept(end, signAt(last + 1, name, latest.keys(), latest.grants()));
+  }
+
+  /**
+   * A deputy's end for a name that has been issued again here since the appointment, and whose
+   * device therefore goes on. Empty for any other name.
+   */
+  public Optional<Revocation> keepIfIssuedSince(Warrant warrant) {
+    requireNoDeputy();
+    LedgerEntry entry = entryOf(warrant.name());
+    if (entry.revoked() || entry.generation() <= warrant.lastGeneration()) {
+      return Optional.empty();
+    }
+    List<PublicKeys> spared = entry.keys().stream().toList();
+    return Optional.of(signRevocation(warrant.name(), warrant.lastGeneration(), spared));
+  }
+
+  /** Whether that name has been given to another deputy since. */
+  public boolean hasAppointedSince(Warrant warrant) {
+    return entryOf(warrant.name()).reserved() > endOfBlock(warrant.lastGeneration());
   }
 
   public boolean isDeputy() {

@@ -12,9 +12,9 @@ import java.util.Optional;
  * An authority's word that a name's credentials are void, up to a generation. An instance exists
  * only if its signature was checked, or made, by this process.
  *
- * <p>The authority revokes a name {@linkplain #FOR_EVER for ever}, and a deputy as far as its
- * warrant goes. A deputy's end voids that much too, but may list keys whose device is kept. Earlier
- * versions signed lower generations, and gave the name to a replacement beyond them.
+ * <p>The authority or a deputy revokes a name {@linkplain #FOR_EVER for ever}. A deputy's end voids
+ * only as far as its warrant goes, and may list keys whose device is kept. Earlier versions signed
+ * lower generations, and gave the name to a replacement beyond them.
  */
 public final class Revocation {
   /** The end of a block, and beyond every generation that any version has issued. */
@@ -112,6 +112,16 @@ public final class Revocation {
     return spared.size() == other.spared.size()
         ? Arrays.compare(encoded, other.encoded) < 0
         : spared.size() > other.spared.size();
+  }
+
+  /** Whether this is the authority's, and ends the deputy that has signed the other. */
+  public boolean endsSignerOf(Revocation other) {
+    return name.equals(other.name)
+        && Statement.REVOCATION.warrantIn(encoded).isEmpty()
+        && Statement.REVOCATION
+            .warrantIn(other.encoded)
+            .filter(warrant -> warrant.lastGeneration() <= generation)
+            .isPresent();
   }
 
   /**

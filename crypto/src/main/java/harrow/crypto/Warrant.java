@@ -5,12 +5,12 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * An authority's word that a deputy's key may enrol and revoke one name, within some groups and up
- * to a generation. Each statement of the deputy's carries its warrant.
+ * An authority's word that a deputy's key may revoke one name, and enrol it within some groups and
+ * up to a generation. Each statement of the deputy's carries its warrant.
  *
  * <p>There is one for each name, and no patterns. So the authority still bounds the number of
- * names, and ordinary revocations of that generation end all that the deputy has signed or can
- * sign.
+ * names, and ordinary revocations of that generation void every credential that the deputy has
+ * signed or can sign.
  */
 public final class Warrant {
   /** Keeps a deputy's revocation under 512 bytes. */
@@ -67,7 +67,7 @@ public final class Warrant {
     return lastGeneration;
   }
 
-  /** The end of its last whole block. The deputy can revoke so far, and so issues no further. */
+  /** The end of its last whole block. Its end must void all that widens a credential too (G11). */
   int lastUsable() {
     return (lastGeneration + 1) / Credential.BLOCK * Credential.BLOCK - 1;
   }

@@ -29,6 +29,8 @@ class DeputyTest {
     assertThat(authority.checkRevocation(revocation("cho", 999))).isPresent();
     assertThat(authority.checkRevocation(revocation("cho", 1099))).isEmpty();
     assertThat(authority.checkRevocation(revocation("ana", 0))).isEmpty();
+    assertThat(authority.checkRevocation(revocation("ana", Revocation.FOR_EVER))).isEmpty();
+    assertThat(authority.check(credential(warrant, "cho", Revocation.FOR_EVER, "ops-1"))).isEmpty();
   }
 
   @Test
@@ -105,6 +107,17 @@ class DeputyTest {
     Credential again = ca.signAgain("ana", List.of("boats"));
 
     assertThat(List.of(held, wider, again)).allMatch(south.revoke("ana")::covers);
+  }
+
+  @Test
+  void andWhatALaterDeputyOrAnEarlierVersionSigns() {
+    var second = ca.appoint(List.of("cho"), List.of("ops-*"), entropy);
+    Credential next = second.issue("cho", List.of("ops-1"), entropy).credential();
+    Credential beyond = ca.signAt(5000, "cho", next.keys(), List.of("ops-1"));
+
+    Revocation taken = authority.checkRevocation(deputy.revoke("cho").encode()).orElseThrow();
+
+    assertThat(List.of(next, beyond)).allMatch(taken::covers);
   }
 
   @Test

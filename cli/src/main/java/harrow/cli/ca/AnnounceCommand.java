@@ -79,8 +79,8 @@ final class AnnounceCommand implements Callable<Integer> {
     return 0;
   }
 
-  static String notShutOut(String name, int generation) {
-    return "%s of generation %d is NOT shut out: run `harrow ca revoke CA_DIR %1$s` at the authority itself"
+  private static String notShutOut(String name, int generation) {
+    return "%s of generation %d is NOT shut out: run `harrow ca revoke CA_DIR %1$s`, and announce that"
         .formatted(name, generation);
   }
 

@@ -24,14 +24,15 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 
 /**
- * The part of {@code revoke} that ends deputies. The authority cannot know what a deputy has issued
- * or revoked, so its operator must say of each name whether the device is kept or lost.
+ * The part of {@code revoke} that ends deputies. The authority cannot know what a deputy has
+ * issued, so a device goes on only if the operator vouches for it: by {@code --keep}, or by having
+ * issued it again since the appointment.
  */
 final class DeputyEnd {
   @Option(
       names = "--deputy",
       paramLabel = "DEPUTY",
-      description = "End this deputy. Each of its names must be kept, or revoked as lost.")
+      description = "End this deputy, and revoke its names but for those issued again or kept.")
   private List<String> deputies = new ArrayList<>();
 
   @Option(
@@ -48,11 +49,14 @@ final class DeputyEnd {
       description = "Revoke this name of the deputy's, whose device is lost or was never issued.")
   private List<String> lost = new ArrayList<>();
 
-  @Option(names = "--rest-lost", description = "Revoke all the deputy's names that are not kept.")
+  @Option(names = "--rest-lost", description = "Revoke all its names that --keep does not give.")
   private boolean restLost;
 
   /** What the kept devices are to run with. */
   private final List<Credential> successors = new ArrayList<>();
+
+  private final List<String> issuedSince = new ArrayList<>();
+  private final List<String> revoked = new ArrayList<>();
 
   void check(CommandLine command) {
     if (!isWanted() && (restLost || !lost.isEmpty() || !devices.isEmpty())) {
@@ -78,27 +82,40 @@ final class DeputyEnd {
       var _ = ca.revokeUnchecked(name);
     }
     Map<String, List<Credential>> held = credentialsOfKept(ca, warrants.keySet());
-    List<String> undecided =
-        warrants.keySet().stream()
-            .filter(name -> !restLost && !held.containsKey(name) && !isRevoked(ca, name))
-            .toList();
-    if (!undecided.isEmpty()) {
-      throw new IOException(
-          "say what becomes of %s: give --keep for each device that goes on, and --lost or --rest-lost for the others. Those are revoked for ever, and what they have saved is void"
-              .formatted(String.join(", ", undecided)));
-    }
     List<Revocation> ends = new ArrayList<>();
+    List<String> undecided = new ArrayList<>();
     for (Warrant warrant : warrants.values()) {
-      if (held.get(warrant.name()) instanceof List<Credential> credentials) {
+      String name = warrant.name();
+      if (held.get(name) instanceof List<Credential> credentials) {
         Kept kept = ca.keep(warrant, credentials);
-        Enrolment.requireOwn(out.resolve(warrant.name()), kept.credential());
+        Enrolment.requireOwn(out.resolve(name), kept.credential());
         successors.add(kept.credential());
         ends.add(kept.end());
+      } else if (!restLost
+          && ca.keepIfIssuedSince(warrant).orElse(null) instanceof Revocation end) {
+        issuedSince.add(name);
+        ends.add(end);
+      } else if (restLost || isRevoked(ca, name) || isLostByDefault(ca, warrant)) {
+        revoked.add(name);
+        ends.add(ca.revokeUnchecked(name));
       } else {
-        ends.add(ca.revokeUnchecked(warrant.name()));
+        undecided.add(name);
       }
     }
+    if (!undecided.isEmpty()) {
+      throw new IOException(
+          "say what becomes of %s: give --keep for each device that goes on, here or under a later deputy, and --lost or --rest-lost for the others. Those are revoked for ever, and what they have saved is void"
+              .formatted(String.join(", ", undecided)));
+    }
     return ends;
+  }
+
+  /**
+   * An operator who lists some names may have forgotten one. And if a later deputy has the name,
+   * only the operator knows whether its device is lost, or goes on under that deputy.
+   */
+  private boolean isLostByDefault(CertificateAuthority ca, Warrant warrant) {
+    return lost.isEmpty() && devices.isEmpty() && !ca.hasAppointedSince(warrant);
   }
 
   private static boolean isRevoked(CertificateAuthority ca, String name) {
@@ -157,10 +174,16 @@ final class DeputyEnd {
         Files.isDirectory(path) ? path.resolve(CredentialFiles.CREDENTIAL) : path, ca.authority());
   }
 
-  /** Writes the credentials of the kept devices, once the ledger has them. */
+  /** Says what has become of each name, and writes the new credentials once the ledger has them. */
   void handOut(OpenAuthority open, Path out, PrintWriter say) throws IOException {
     if (!successors.isEmpty()) {
       open.saveIssued();
+    }
+    if (!revoked.isEmpty()) {
+      say.println("revoked for ever: " + String.join(" ", revoked));
+    }
+    if (!issuedSince.isEmpty()) {
+      say.println("kept, under the credential last issued here: " + String.join(" ", issuedSince));
     }
     for (Credential each : successors) {
       Path home = out.resolve(each.name());

@@ -33,6 +33,7 @@ import picocli.CommandLine.Spec;
     footer = {
       "  harrow ca revoke ca ben",
       "  harrow ca revoke ca ben --socket /run/harrow/harrow.sock",
+      "  harrow ca revoke ca --deputy north",
       "  harrow ca revoke ca --deputy north --keep ana keys/north-01 --rest-lost"
     })
 @SuppressWarnings("NullAway.Init") // Picocli fills the fields.
@@ -83,16 +84,7 @@ final class RevokeCommand implements Callable<Integer> {
       return 0;
     }
     List<Path> files = revoked.values().stream().map(this::fileOf).toList();
-    AnnounceCommand.Answer answer = AnnounceCommand.announce(socket, files, say);
-    List<String> failures = new ArrayList<>(answer.failures());
-    answer
-        .uncovered()
-        .forEach((name, seen) -> {
-          // A device that is kept is meant to have a later credential.
-          if (revoked.get(name) instanceof Revocation revocation && revocation.isLoss()) {
-            failures.add(AnnounceCommand.notShutOut(name, seen));
-          }
-        });
+    List<String> failures = AnnounceCommand.announce(socket, files, say).failures();
     if (!failures.isEmpty()) {
       throw new IOException(String.join("; ", failures));
     }

@@ -35,7 +35,7 @@ class DeputyIT {
 
       field.cho.run("harrow ca revoke north ben && harrow ca announce ben.revocation");
       ana.sees(2);
-      ana.run("harrow ca revoke ca --deputy north --rest-lost --out ended" + unlocked);
+      ana.run("harrow ca revoke ca --deputy north --out ended" + unlocked);
       ana.run("harrow ca announce ended/*");
       ana.sees(1);
       ana.run("harrow status --json").shows("\"revoked\":\\[\"ben\",\"cho\"]");

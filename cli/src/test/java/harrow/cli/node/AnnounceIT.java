@@ -52,22 +52,19 @@ class AnnounceIT {
   }
 
   @Test
-  void aDeputyIsToldOfACredentialBeyondItsWarrant() throws Exception {
-    useADeputy();
+  void andACredentialBeyondItsWarrantWhichAnEarlierVersionsFileMisses() throws Exception {
+    Path narrow = directory.resolve("narrow.revocation");
+    CredentialFiles.saveRevocation(narrow, EarlierAuthority.revoke(useADeputy(), "ben"));
     try (Line atAna = ana.start().connect().join();
         Line _ = startBenFrom(machine.ca())) {
       atAna.awaitMembers(2);
 
-      Ended missed = revoke("ben");
-      assertThat(missed.status()).isOne();
-      assertThat(missed.output()).contains("NOT shut out");
-      assertThat(harrow("ca", "announce", directory + "/ben.revocation").output())
+      assertThat(harrow("ca", "announce", narrow.toString()).output())
           .contains("warning", "NOT shut out");
       assertThat(harrow("status").output())
           .contains("ben (generation 1100)")
           .doesNotContain("Revoked: ben");
 
-      signer = directory.resolve("ca");
       assertThat(revoke("ben").status()).isZero();
       atAna.awaitMembers(1);
       assertThat(harrow("status").output()).contains("Revoked: ben");

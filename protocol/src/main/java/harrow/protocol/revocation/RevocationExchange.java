@@ -275,6 +275,9 @@ public final class RevocationExchange {
   /**
    * Takes statements, and returns whether none was forged. A peer's are taken only up to the first
    * that is (R5). An operator's, which have no source, may come in batches.
+   *
+   * @throws IllegalArgumentException if one of an operator's is from a deputy that has been ended.
+   *     The others are taken.
    */
   public boolean learn(List<byte[]> given, @Nullable Link source) {
     List<byte[]> statements =
@@ -283,8 +286,11 @@ public final class RevocationExchange {
             : given.stream().flatMap(each -> Revocation.statementsIn(each).stream()).toList();
     List<byte[]> news = new ArrayList<>();
     boolean areTrue = true;
+    boolean areInTime = true;
     for (int i = 0; i < statements.size() && (areTrue || source == null); i++) {
-      Revocations.Verdict verdict = known.offer(statements.get(i));
+      Revocations.Verdict verdict =
+          source == null ? known.introduce(statements.get(i)) : known.offer(statements.get(i));
+      areInTime &= verdict != Revocations.Verdict.TOO_LATE;
       areTrue &= verdict != Revocations.Verdict.FORGED;
       if (verdict == Revocations.Verdict.NEW) {
         news.add(statements.get(i));
@@ -294,6 +300,10 @@ public final class RevocationExchange {
       announce(news, source);
       enforce.run();
       releaseThoseCaughtUpWith();
+    }
+    if (!areInTime) {
+      throw new IllegalArgumentException(
+          "the deputy that signed it has been ended: revoke that name at the authority");
     }
     return areTrue;
   }

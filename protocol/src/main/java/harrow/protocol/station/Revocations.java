@@ -27,6 +27,8 @@ public final class Revocations {
   public enum Verdict {
     NEW,
     KNOWN,
+    /** Its signer is a deputy that has been ended. */
+    TOO_LATE,
     FORGED
   }
 
@@ -51,7 +53,20 @@ public final class Revocations {
     this.authority = authority;
   }
 
+  /** Takes what a node has taken before: a peer, or an earlier run of this one. */
   public Verdict offer(byte[] statement) {
+    return offer(statement, false);
+  }
+
+  /**
+   * Takes an operator's statement, but none from a deputy whose end is known here. Only the first
+   * node judges that, since one that has taken a revocation can never give it up (R8).
+   */
+  public Verdict introduce(byte[] statement) {
+    return offer(statement, true);
+  }
+
+  private Verdict offer(byte[] statement, boolean isFirstNode) {
     // News comes from every side, so spare the signature check where we can.
     long fingerprint = fingerprintOf(statement);
     if (byFingerprint.containsKey(fingerprint) || outdated.contains(fingerprint)) {
@@ -62,6 +77,12 @@ public final class Revocations {
       return Verdict.FORGED;
     }
     Revocation revocation = checked.get();
+    if (isFirstNode
+        && byName.get(revocation.name()) instanceof Revocation held
+        && revocation.supersedes(held)
+        && held.endsSignerOf(revocation)) {
+      return Verdict.TOO_LATE;
+    }
     List<Revocation> before = heldFor(revocation.name()).toList();
     keep(revocation);
     List<Revocation> after = heldFor(revocation.name()).toList();
