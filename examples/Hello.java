@@ -35,7 +35,7 @@ class Hello {
 
   void print(Event.Message message) {
     if (message.payload() instanceof Payload.Text(String text)) {
-      IO.println(message.from().name() + ": " + text);
+      IO.println(message.from().name() + (message.proved() ? ": " : " (unproved): ") + text);
     }
   }
 }

@@ -23,8 +23,8 @@ for line in node.makefile(encoding="utf-8"):
     match json.loads(line):
         case {"event": "view", "key_id": key, "members": members}:
             print("key", key, "for", *members)
-        case {"event": "message", "from": sender, "text": text}:
-            print(f"{sender}: {text}")
+        case {"event": "message", "from": sender, "proved": proved, "text": text}:
+            print(f"{sender}: {text}" if proved else f"{sender} (unproved): {text}")
         case {"event": "outcome", "result": "stable" | "partial" as result}:
             print(result)
             sys.exit()

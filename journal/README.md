@@ -212,7 +212,6 @@ The reports of the large runs are in [results/](results).
 - [B435](bugs/B435-time-switched-off.md): time switched off
 - [B522](bugs/B522-asking-breaks-two-figures.md): asking before trusting breaks two figures
 - [B545](bugs/B545-starved-root.md): a starved root keeps its group behind
-- [B700](bugs/B700-mqtt-client-that-does-not-wait.md): the bridge refuses a client that publishes and closes at once
 - [B780](bugs/B780-kept-message-leaves-a-device-out.md): a kept message leaves out a device that first joined on the other side
 - [B783](bugs/B783-one-members-word.md): in a view of two, a list is complete on one member's word (no fix exists)
 - [B785](bugs/B785-one-name-for-two-nodes.md): `netcheck` does not miss the second node of one name (no fix exists)
@@ -644,6 +643,7 @@ Their pages were written while they were open.
 - [B697](bugs/B697-restart-locks-invited-people-out.md): a restart of the page locked invited people out of a group
 - [B698](bugs/B698-send-ignored-behind-a-photo.md): a second Send was ignored while a photo was prepared
 - [B699](bugs/B699-tabs-upload-one-photo.md): every tab uploaded the same photo
+- [B700](bugs/B700-mqtt-client-that-does-not-wait.md): the bridge refuses a client that publishes and closes at once (a limit)
 - [B701](bugs/B701-thin-uplink-does-not-ask.md): a node with company on a thin uplink does not ask for revocations
 - [B702](bugs/B702-unvetted-attachment.md): a tampered device can attach unvetted just after another was admitted
 - [B703](bugs/B703-late-stop-on-a-slow-disk.md): SIGTERM takes over 5 s on a slow disk

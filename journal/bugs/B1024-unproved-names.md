@@ -10,4 +10,7 @@
 
 **MQTT** was told neither. The bridge now marks an unproved message with `harrow-unproved`, and publishes a forgery on `$harrow/forgeries/GROUP`. A mark on the proved ones would have been safe to drop for a client with small packets, but would have changed every message of every quiet group.
 
+**A second reader,** a model, followed a sender's name to every interface. The socket, the library, `sub`, `chat`, `log`, the page and MQTT 5 mark it, and MQTT 3.1.1 is told no name. The two example programs printed it bare, and now mark it.
+It stays a defect and is no limit, because a signature does tell the two cases apart.
+
 **Test.** `ForgeryTest.norIsItDeliveredAtAll`, which is expected to fail.
