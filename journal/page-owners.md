@@ -24,6 +24,8 @@ Each tab had its draft in its own storage and a copy in the browser's, and a new
 
 Only the last was built. The browser frees a lock when its tab is closed, discarded or crashes, which is the knowledge that was lacking.
 A browser writes its storage to disk some seconds late, so one that is killed may come back with an older draft. A page cannot force that write.
+`KilledBrowserIT` kills a real Chromium just after Send: it came back with the first half of the sent line in its box. IndexedDB does say when it has written, so `attempts.js` logs each line there before the server hears of it,
+and a draft bears the id of the line that it will become. A page that starts replays the log. Logging only the id would have been less, but the restored draft may be half a sentence, and the server may never have had the whole.
 
 ## The photo
 

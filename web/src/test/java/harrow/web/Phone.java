@@ -2,6 +2,7 @@ package harrow.web;
 
 import com.sun.security.auth.module.UnixSystem;
 import java.io.File;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +19,7 @@ import org.openqa.selenium.chrome.ChromeOptions;
 final class Phone implements AutoCloseable {
   private final ChromeDriver browser;
 
-  Phone() {
+  Phone(String... arguments) {
     ChromeOptions options = new ChromeOptions().setBinary(onPath("chromium"));
     options.addArguments(
         "--headless",
@@ -29,6 +30,7 @@ final class Phone implements AutoCloseable {
         "--disable-component-update",
         "--no-proxy-server",
         "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1");
+    options.addArguments(arguments);
     if (new UnixSystem().getUid() == 0) {
       options.addArguments("--no-sandbox");
     }
@@ -219,6 +221,21 @@ final class Phone implements AutoCloseable {
 
   private static boolean hasAll(String text, String... phrases) {
     return Stream.of(phrases).allMatch(text::contains);
+  }
+
+  /** Ends the browser with this profile as a phone does that is short of memory. */
+  void kill(Path profile) {
+    List<ProcessHandle> processes =
+        ProcessHandle.current()
+            .descendants()
+            .filter(each -> each.info().commandLine().orElse("").contains(profile.toString()))
+            .flatMap(each -> Stream.concat(each.descendants(), Stream.of(each)))
+            .toList();
+    if (processes.isEmpty()) {
+      throw new AssertionError("no browser uses " + profile);
+    }
+    processes.forEach(ProcessHandle::destroyForcibly);
+    browser.quit();
   }
 
   @Override

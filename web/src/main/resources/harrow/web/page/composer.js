@@ -107,17 +107,17 @@ export class Composer {
     // Half of an emoji cannot be sent. The box shows it as this same mark.
     const text = draft.content.text.trim().replace(/\p{Surrogate}/gu, "\uFFFD");
     if (!text && !photo && !pending) return;
+    const line = { group, text, photo, pending, urgent: !!urgent, typedAt: Date.now() };
     if (!isIn) {
       complain(`Not sent: you are not in ${group}.`);
     } else if (this.#photos.failure(pending)) {
       complain("Not sent: choose the photo again, or remove it.");
     } else if (new Blob([text]).size > MOST_BYTES) {
       complain("Not sent: a line has at most 60,000 bytes. Split it up.");
-    } else if (
-      this.#outbox.add({ group, text, photo, pending, urgent: !!urgent, typedAt: Date.now() })
-    ) {
+    } else if (this.#outbox.add(draft.lineId, line)) {
       complain("");
-      this.#change({ text: "", photo: "", pending: "", urgent: "" });
+      draft.spend();
+      this.#show();
       this.#onSent();
     } else {
       complain(

@@ -13,6 +13,9 @@ const PARTS = /** @type {const} */ ([
   ["urgent", "/urgent"],
 ]);
 
+/** Under this ending a draft has the id of the line that it will become. */
+const LINE = "/line";
+
 /** A draft's key is its name, `draft/NODE/PERSON/GROUP`, and then a space and an id, if it has one. */
 const KEY = /^(draft\/[^/]*\/[^/]*\/[^/ ]+)( [^/]+)?/;
 
@@ -39,11 +42,23 @@ export class Draft {
   /** @type {Set<string>} The parts that the browser has refused to save. */
   unsaved = new Set();
   #key;
+  #lineId;
 
   /** @param {string} key */
   constructor(key) {
     this.#key = key;
     for (const [part, ending] of PARTS) this.content[part] = recall(key + ending);
+    this.#lineId = recall(key + LINE) || crypto.randomUUID();
+  }
+
+  get lineId() {
+    return this.#lineId;
+  }
+
+  /** Empties it, since it has become a line. */
+  spend() {
+    this.#lineId = crypto.randomUUID();
+    this.change({ text: "", photo: "", pending: "", urgent: "" });
   }
 
   get isEmpty() {
@@ -60,6 +75,8 @@ export class Draft {
       if (value && !isSaved) this.unsaved.add(part);
       else this.unsaved.delete(part);
     }
+    if (this.isEmpty) forget(this.#key + LINE);
+    else save(this.#key + LINE, this.#lineId);
   }
 }
 
@@ -67,10 +84,16 @@ export class Drafts {
   /** @type {Map<string, Draft>} By name. */
   #held = new Map();
 
-  /** Takes this tab's drafts, and then those of closed tabs, before there is a box to type in. */
-  async claim() {
+  /**
+   * Takes this tab's drafts, and then those of closed tabs, before there is a box to type in.
+   * @param {Set<string>} sent The ids of lines, whose drafts a kill may have brought back.
+   */
+  async claim(sent) {
     moveTabDrafts();
     const keys = new Set(namesStartingWith("draft/").flatMap((each) => KEY.exec(each)?.[0] ?? []));
+    for (const key of keys) {
+      if (sent.has(recall(key + LINE))) new Draft(key).spend();
+    }
     const saved = [...keys].map((key) => ({ key, name: KEY.exec(key)?.[1] ?? "" }));
     const own = saved.filter(({ key, name }) => recall(`held/${name}`, "tab") === key);
     const signal = AbortSignal.timeout(HANDOVER_MS);
@@ -117,6 +140,8 @@ export class Drafts {
    */
   #take(name, key) {
     const draft = new Draft(key);
+    // One that an earlier version saved has no id yet.
+    draft.change({});
     this.#held.set(name, draft);
     save(`held/${name}`, key, "tab");
     return draft;

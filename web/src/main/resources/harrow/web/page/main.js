@@ -6,7 +6,7 @@ import { Groups } from "./groups.js";
 import { follow } from "./link.js";
 import { Membership } from "./membership.js";
 import { Model } from "./model.js";
-import { Outbox } from "./outbox.js";
+import { Outbox, recoverLines } from "./outbox.js";
 import { Photos } from "./photos.js";
 import { drawPresence } from "./picture.js";
 import { recall, save } from "./saved.js";
@@ -15,7 +15,7 @@ import { Transcript } from "./transcript.js";
 let isDue = false;
 const model = new Model();
 const drafts = new Drafts();
-await drafts.claim();
+await drafts.claim(await recoverLines());
 const photos = new Photos(() => {
   outbox.flush();
   changed();

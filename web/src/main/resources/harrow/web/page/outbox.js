@@ -3,6 +3,7 @@
 /** @import {Model} from "./model.js" */
 /** @import {Photos} from "./photos.js" */
 /** @import {Fate, Post, Tally, Tried, Typed} from "./types.js" */
+import { dropAttempt, logAttempt, loggedAttempts } from "./attempts.js";
 import { complain } from "./dom.js";
 import { ask, whileInTouch, withSlot } from "./link.js";
 import { forget, namesStartingWith, recall, save } from "./saved.js";
@@ -48,6 +49,26 @@ function triesOf(id) {
   return namesStartingWith(`tried/${id}/`);
 }
 
+/** Far longer than any browser takes to write its storage. */
+const LOG_LASTS_MS = 3_600_000;
+
+/** Replays the log over storage that a kill has taken back. Returns the ids of the lines in it. */
+export async function recoverLines() {
+  const attempts = await loggedAttempts();
+  for (const { id, folder, at, line } of attempts) {
+    const isSaved = !!recall(folder + id);
+    if (line) {
+      if (!isSaved) save(folder + id, JSON.stringify(line));
+      else if (!triesOf(id).length) save(`tried/${id}/${TAB}`, JSON.stringify(line.tried));
+    } else if (isSaved) {
+      for (const name of [folder + id, ...triesOf(id)]) forget(name);
+    } else if (Date.now() - at > LOG_LASTS_MS) {
+      void dropAttempt(id);
+    }
+  }
+  return new Set(attempts.map(({ id }) => id));
+}
+
 export class Outbox {
   /** @type {Typed[]} A copy of what is saved, oldest first. Other tabs change that too. */
   lines = [];
@@ -84,20 +105,12 @@ export class Outbox {
 
   /**
    * Returns whether the line is safely on the phone.
+   * @param {string} id
    * @param {Pick<Typed, "group" | "text" | "photo" | "pending" | "urgent" | "typedAt">} line
    */
-  add({ group, text, photo, pending, urgent, typedAt }) {
+  add(id, { group, text, photo, pending, urgent, typedAt }) {
     const order = (this.lines.at(-1)?.order ?? 0) + 1;
-    const saved = this.#save({
-      id: crypto.randomUUID(),
-      group,
-      text,
-      photo,
-      pending,
-      urgent,
-      typedAt,
-      order,
-    });
+    const saved = this.#save({ id, group, text, photo, pending, urgent, typedAt, order });
     this.flush();
     return saved;
   }
@@ -140,12 +153,13 @@ export class Outbox {
   sendAgain({ id }) {
     const line = this.#load(id);
     if (!line) return;
-    if (this.add({ ...line, pending: "" })) this.discard(line);
+    if (this.add(crypto.randomUUID(), { ...line, pending: "" })) this.discard(line);
     else complain("Not sent: this browser's storage is full.");
   }
 
   /** @param {Typed} line */
   discard(line) {
+    void logAttempt({ id: line.id, folder: this.#folder, at: Date.now() });
     forget(this.#folder + line.id);
     for (const name of triesOf(line.id)) forget(name);
     this.#handedIn.delete(line.id);
@@ -274,6 +288,12 @@ export class Outbox {
     if (!save(note, JSON.stringify(tried))) return false;
     this.#reload();
     const { id, group, text, photo, urgent } = line;
+    await logAttempt({ id, folder: this.#folder, at: Date.now(), line: { ...line, tried } });
+    if (!this.#load(id)) {
+      // It was let go meanwhile, and that must be the log's last word.
+      this.discard(line);
+      return true;
+    }
     const waitedMin = Math.max(0, Math.floor((Date.now() - line.typedAt) / 60_000));
     const response = await ask(
       "say",
@@ -284,6 +304,7 @@ export class Outbox {
     if (response.ok) this.#handedIn.add(id);
     if (response.status === 503 && isFirst) {
       // The server has not taken it, so its restart need not put the line in doubt.
+      await dropAttempt(id);
       forget(note);
       this.#reload();
     }

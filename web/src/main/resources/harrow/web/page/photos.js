@@ -1,33 +1,16 @@
 // Prepares the photos that people choose. That takes a while, so a draft or a line first holds only
 // the id of its photo, as `pending`. The original waits in IndexedDB, where it outlasts a reload.
+import { withStore } from "./database.js";
 import { shrink } from "./files.js";
 import { namesStartingWith, recall } from "./saved.js";
 
-const ORIGINALS = "originals";
-
 /**
- * Gives undefined if the browser's storage fails, which costs only the recovery after a reload.
  * @template Result
  * @param {(store: IDBObjectStore) => IDBRequest<Result>} use
  * @returns {Promise<Result | undefined>}
  */
 function withOriginals(use) {
-  return new Promise((resolve, reject) => {
-    const opening = indexedDB.open(`harrow1${new URL(".", location.href).pathname}`);
-    opening.onupgradeneeded = () => opening.result.createObjectStore(ORIGINALS);
-    opening.onsuccess = () => resolve(opening.result);
-    opening.onerror = () => reject(opening.error);
-  })
-    .then((/** @type {IDBDatabase} */ database) => {
-      const transaction = database.transaction(ORIGINALS, "readwrite");
-      const request = use(transaction.objectStore(ORIGINALS));
-      database.close();
-      return new Promise((resolve, reject) => {
-        transaction.oncomplete = () => resolve(request.result);
-        transaction.onabort = () => reject(transaction.error);
-      });
-    })
-    .catch((problem) => console.debug("the originals of photos are not kept", problem));
+  return withStore("", "originals", use);
 }
 
 export class Photos {

@@ -101,4 +101,13 @@
  * @property {string | null} [line] The key of its entry, if the node has delivered it.
  */
 
+/**
+ * What the disk knows of a line that was handed in, or let go.
+ * @typedef {object} Attempt
+ * @property {string} id
+ * @property {string} folder Where the outbox saves it.
+ * @property {number} at
+ * @property {Typed} [line] Until it is let go.
+ */
+
 export {};
