@@ -14,6 +14,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [Telling a receiver of gaps, and what `pub`'s status means](gaps.md)
 - [One store for values and wills](store.md)
 - [Every start may be a restore](every-start-a-restore.md)
+- [What rests on an earlier run says so](an-earlier-runs-word.md) (B1490, B1491, B1492)
 - [A value for each writer](a-value-for-each-writer.md)
 - [Kept messages](kept-messages.md)
 - [Six wrong answers, and the bars of kept messages](kept-truths.md)

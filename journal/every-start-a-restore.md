@@ -42,6 +42,8 @@ So a visitor that gives no position gets no such gap if the disk has lost its ea
 
 ## What is left
 
+The node now [says so](an-earlier-runs-word.md) in most of these cases.
+
 - A will fires if the first member that the node meets never heard of its discarding, or if the old disk knows of no other device and meets none in 10 s.
 - A disk from before a device's first join, like an empty one, makes a first join. A device that no member had seen brings no gap by resigning.
 - A leave that nobody heard still spreads by its number, even if the device has since joined from another disk that lacked it.

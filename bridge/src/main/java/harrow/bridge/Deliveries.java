@@ -74,6 +74,7 @@ final class Deliveries {
     publication
         .retained(false)
         .from(message.from().name(), message.proved())
+        .presumed(message.presumed())
         .after(nowMs - message.dateMs().orElse(nowMs))
         .ifPresent(subscribers);
   }

@@ -156,7 +156,7 @@ final class Envelope {
         open(value.payload().bytes())
             .filter(each -> each.publication().topic().equals(value.key()))
             .orElseGet(() -> bare(value.key(), value.payload()));
-    Publication publication = opened.publication().retained(true);
+    Publication publication = opened.publication().retained(true).presumed(value.presumed());
     return new Opened(value.cleared() ? publication.withoutBody() : publication, opened.id(), 0);
   }
 

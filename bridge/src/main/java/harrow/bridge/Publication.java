@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 
 /**
  * An MQTT application message.
@@ -21,6 +22,8 @@ record Publication(
   private static final long MOST_EXPIRY_S = 0xFFFF_FFFFL;
   private static final String UNPROVED = "harrow-unproved";
   private static final String MAY_HAVE_EXPIRED = "harrow-may-have-expired";
+  private static final String PRESUMED = "harrow-presumed";
+  private static final Set<String> MARKS = Set.of(UNPROVED, MAY_HAVE_EXPIRED, PRESUMED);
 
   String group() {
     return Topics.firstLevel(topic);
@@ -62,13 +65,18 @@ record Publication(
     return isSure ? this : with(new UserProperty(MAY_HAVE_EXPIRED, "true"));
   }
 
+  /** Marks it if it is a will that its client may have discarded. */
+  Publication presumed(boolean isPresumed) {
+    return isPresumed ? with(new UserProperty(PRESUMED, "true")) : this;
+  }
+
   /** Takes those marks off again. */
   Publication unmarked() {
     MqttProperties rest = new MqttProperties();
     for (var property : properties.listAll()) {
       if (property instanceof UserProperties pairs) {
         pairs.value().stream()
-            .filter(pair -> !pair.key.equals(UNPROVED) && !pair.key.equals(MAY_HAVE_EXPIRED))
+            .filter(pair -> !MARKS.contains(pair.key))
             .forEach(pair -> rest.add(new UserProperty(pair.key, pair.value)));
       } else {
         rest.add(property);

@@ -28,6 +28,23 @@ class StaleKeptTest {
     assertThat(marksOfRetained(Duration.ofMinutes(1))).isEmpty();
   }
 
+  @Test
+  void soIsAWillThatMayHaveBeenDiscarded() {
+    var will =
+        new Value(
+            "g",
+            "g/truck",
+            new Stamp("1"),
+            "b",
+            false,
+            new Payload.Text("offline"),
+            Optional.empty(),
+            Optional.empty(),
+            Optional.empty(),
+            true);
+    assertThat(marksOn(Envelope.unwrap(will).publication())).containsExactly("harrow-presumed");
+  }
+
   private static List<String> marksOfRetained(Duration freshFor) {
     var mirror = new Mirror(() -> 0, _ -> {}, new StandingValues());
     mirror.onStored(

@@ -58,6 +58,8 @@ public sealed interface Event {
    * @param dateMs its {@linkplain Send#dated date} on this client's clock, if it was sent with one
    * @param sureDateMs the same, but for its wait in the network, which is only an estimate
    * @param earliestDateMs the earliest that it can be, while the other two are the latest
+   * @param presumed it is a will that a restarted node found on its disk, and may have been
+   *     discarded
    */
   record Message(
       String group,
@@ -68,8 +70,23 @@ public sealed interface Event {
       Payload payload,
       OptionalLong dateMs,
       OptionalLong sureDateMs,
-      OptionalLong earliestDateMs)
+      OptionalLong earliestDateMs,
+      boolean presumed)
       implements Event {
+    /** One that is no presumed will. */
+    public Message(
+        String group,
+        String view,
+        long seq,
+        Member from,
+        boolean proved,
+        Payload payload,
+        OptionalLong dateMs,
+        OptionalLong sureDateMs,
+        OptionalLong earliestDateMs) {
+      this(group, view, seq, from, proved, payload, dateMs, sureDateMs, earliestDateMs, false);
+    }
+
     /** One whose age has no upper bound. */
     public Message(
         String group,

@@ -52,7 +52,8 @@ public final class Repeats {
             bare,
             message.dateMs(),
             message.sureDateMs(),
-            message.earliestDateMs()));
+            message.earliestDateMs(),
+            message.presumed()));
   }
 
   static boolean isMarked(Payload payload) {

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param reissued those of them that it has seen with a later credential, which is valid, and that
  *     credential's generation
  * @param informed peers that have confirmed that they hold every revocation handed to it
+ * @param overruled groups in which its last join or leave, of an earlier run, has not taken effect
  */
 public record Status(
     String node,
@@ -35,7 +36,46 @@ public record Status(
     Map<String, Integer> reissued,
     List<String> informed,
     Map<String, Long> counters,
-    List<Disk> stores) {
+    List<Disk> stores,
+    List<String> overruled) {
+  /** One with nothing overruled. */
+  public Status(
+      String node,
+      String site,
+      Uplink uplink,
+      String listen,
+      String authority,
+      List<String> grants,
+      List<Group> groups,
+      List<Peer> peers,
+      List<String> givenPeers,
+      List<String> twins,
+      List<String> revoked,
+      Map<String, Integer> revokedUpTo,
+      Map<String, Integer> reissued,
+      List<String> informed,
+      Map<String, Long> counters,
+      List<Disk> stores) {
+    this(
+        node,
+        site,
+        uplink,
+        listen,
+        authority,
+        grants,
+        groups,
+        peers,
+        givenPeers,
+        twins,
+        revoked,
+        revokedUpTo,
+        reissued,
+        informed,
+        counters,
+        stores,
+        List.of());
+  }
+
   /**
    * What the node's disk holds of one group.
    *

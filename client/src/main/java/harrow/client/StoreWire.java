@@ -79,7 +79,8 @@ final class StoreWire {
         Optional.ofNullable(json.get("expires_ms")).map(ms -> Duration.ofMillis(ms.asLong())),
         Optional.ofNullable(json.get("revoked")).map(JsonNode::asText),
         Optional.ofNullable(json.get("expires_ms"))
-            .map(_ -> Duration.ofMillis(json.path("fresh_ms").asLong())));
+            .map(_ -> Duration.ofMillis(json.path("fresh_ms").asLong())),
+        json.path("presumed").asBoolean());
   }
 
   static Stamp stamp(JsonNode json) {

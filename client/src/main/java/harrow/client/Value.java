@@ -11,6 +11,7 @@ import java.util.Optional;
  * @param expiresIn the most time that it had left when the node told of it
  * @param revoked the device whose revocation has cleared the key, if that is what did
  * @param freshFor the least time that it had left, which is zero once a holder has been rebooted
+ * @param presumed it is a will that a restarted node found on its disk, and may have been discarded
  */
 public record Value(
     String group,
@@ -21,7 +22,22 @@ public record Value(
     Payload payload,
     Optional<Duration> expiresIn,
     Optional<String> revoked,
-    Optional<Duration> freshFor) {
+    Optional<Duration> freshFor,
+    boolean presumed) {
+  /** One that is no presumed will. */
+  public Value(
+      String group,
+      String key,
+      Stamp stamp,
+      String author,
+      boolean cleared,
+      Payload payload,
+      Optional<Duration> expiresIn,
+      Optional<String> revoked,
+      Optional<Duration> freshFor) {
+    this(group, key, stamp, author, cleared, payload, expiresIn, revoked, freshFor, false);
+  }
+
   /** One whose time left is exact. */
   public Value(
       String group,

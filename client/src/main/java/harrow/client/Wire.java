@@ -81,7 +81,8 @@ final class Wire {
         payload(json),
         date(json, "date_ms", originMs),
         date(json, "sure_date_ms", originMs),
-        date(json, "earliest_date_ms", originMs));
+        date(json, "earliest_date_ms", originMs),
+        json.path("presumed").asBoolean());
   }
 
   static Payload payload(JsonNode json) {
@@ -153,7 +154,8 @@ final class Wire {
         generations(json, "reissued"),
         texts(json, "informed"),
         Collections.unmodifiableMap(counters),
-        list(json, "stores", KeptWire::disk));
+        list(json, "stores", KeptWire::disk),
+        texts(json, "overruled"));
   }
 
   private static Map<String, Integer> generations(JsonNode json, String field) {

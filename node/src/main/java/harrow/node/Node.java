@@ -50,13 +50,20 @@ public final class Node {
    */
   public static void run(Settings settings, boolean abandonsStore, Log log) throws IOException {
     try (Termination termination = Termination.install()) {
-      warmUp(new EarlierRuns(settings.state(), settings.spares()));
-      run(settings, abandonsStore, log, termination);
+      EarlierRuns earlier = new EarlierRuns(settings.state(), settings.spares());
+      boolean hasRunBefore = earlier.exist();
+      warmUp(hasRunBefore);
+      earlier.addThisOne();
+      run(settings, abandonsStore, hasRunBefore, log, termination);
     }
   }
 
   private static void run(
-      Settings settings, boolean abandonsStore, Log log, Termination termination)
+      Settings settings,
+      boolean abandonsStore,
+      boolean hasRunBefore,
+      Log log,
+      Termination termination)
       throws IOException {
     Clock clock = new Clock();
     CompletableFuture<Loop> running = new CompletableFuture<>();
@@ -103,6 +110,9 @@ public final class Node {
                       clock),
               saved -> state.whenSaved(ok -> running.join().submit(_ -> saved.accept(ok))));
       switchboard.useStore(store, settings.identity().authority(), Entropy.system());
+      if (hasRunBefore) {
+        switchboard.onEarlierRun();
+      }
       switchboard.keepChats(settings.keptChats()::secondsFor);
       OwnCredential credential =
           new OwnCredential(
@@ -249,11 +259,10 @@ public final class Node {
   /**
    * It comes before any join, since a cold member slows all its groups. The launcher asks for it.
    */
-  private static void warmUp(EarlierRuns earlier) {
+  private static void warmUp(boolean hasRunBefore) {
     if (Boolean.getBoolean("harrow.drill")) {
       Log lost = new Log(new PrintStream(OutputStream.nullOutputStream(), true, UTF_8));
-      WarmUp.run(earlier.exist(), lost::record, System::nanoTime);
-      earlier.addThisOne();
+      WarmUp.run(hasRunBefore, lost::record, System::nanoTime);
     }
   }
 

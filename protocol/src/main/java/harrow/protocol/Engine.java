@@ -503,7 +503,7 @@ public final class Engine implements Protocol {
   private Status statusOf(long nowUs, List<Group> shown) {
     moveTo(nowUs);
     return new StatusReport(station, links, groups, directory, probes, persistence)
-        .gather(shown, dispatcher.revocations.informed());
+        .gather(shown, dispatcher.revocations.informed(), registrar.overruled());
   }
 
   private void moveTo(long nowUs) {

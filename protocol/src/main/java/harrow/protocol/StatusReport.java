@@ -24,7 +24,7 @@ record StatusReport(
     Probes probes,
     Persistence persistence) {
   /** The informed are the peers that are known to have this node's revocations. */
-  Status gather(List<Group> shown, List<String> informed) {
+  Status gather(List<Group> shown, List<String> informed, List<String> overruled) {
     UplinkController uplink = links.budget().controller;
     return new Status(
         new Status.Site(station.contact().site(), (long) uplink.capacity(), uplink.isLimited()),
@@ -39,7 +39,8 @@ record StatusReport(
         station.revocations.generations(),
         reissued(),
         informed,
-        station.counters.snapshot());
+        station.counters.snapshot(),
+        overruled);
   }
 
   /** Whether it is only another address of a name whose peer answers. */

@@ -62,6 +62,9 @@ public final class Json {
     if (!(event instanceof Event.Message message)) {
       return json;
     }
+    if (!message.presumed()) {
+      json.remove("presumed");
+    }
     json.remove("payload");
     return withPayload(json, message.payload());
   }

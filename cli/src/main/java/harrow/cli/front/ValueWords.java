@@ -33,7 +33,8 @@ public final class ValueWords {
         + (value.cleared() ? " is cleared" : " = " + Words.payload(value.payload()))
         + (value.freshFor().filter(Duration::isZero).isPresent() && !value.cleared()
             ? Ink.WARN.on(" (may have expired)")
-            : "");
+            : "")
+        + (value.presumed() ? Ink.WARN.on(" (presumed will)") : "");
   }
 
   public static ObjectNode json(StoreEvent.Live live) {
@@ -63,6 +64,9 @@ public final class ValueWords {
         .put("author", value.author())
         .put("cleared", value.cleared());
     value.revoked().ifPresent(device -> json.put("revoked", device));
+    if (value.presumed()) {
+      json.put("presumed", true);
+    }
     value.expiresIn().ifPresent(left -> json.put("expires_ms", left.toMillis()));
     value.freshFor().ifPresent(left -> json.put("fresh_ms", left.toMillis()));
     return json;

@@ -43,7 +43,9 @@ public final class Words {
 
   /** Any member could have sent an unproved message, under any name. */
   public static String sender(Event.Message message) {
-    return message.from().name() + (message.proved() ? ":" : " (unproved):");
+    return message.from().name()
+        + (message.presumed() ? " (presumed will)" : "")
+        + (message.proved() ? ":" : " (unproved):");
   }
 
   public static String count(long n, String noun) {

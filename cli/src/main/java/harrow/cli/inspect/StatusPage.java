@@ -56,6 +56,13 @@ record StatusPage(Status status, boolean all) {
                   + ": "
                   + Diagnosis.TWIN_CURE));
     }
+    for (String group : status.overruled()) {
+      lines.add(
+          Ink.BAD.on(
+              ("overruled: this device's last join or leave of %s has given way to its opposite,"
+                      + " which may be later: repeat the one that should stand")
+                  .formatted(Words.plain(group))));
+    }
     lines.add(uplink(status.uplink()));
     lines.add(
         Ink.FAINT.on(

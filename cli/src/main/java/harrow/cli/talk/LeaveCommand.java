@@ -54,7 +54,8 @@ public final class LeaveCommand implements Callable<Integer> {
       System.err.println(
           "left "
               + group
-              + ", but no member has heard of it: they miss this device until its node meets one");
+              + ", but no member has heard of it: they miss this device until its node meets one."
+              + " If the node is restarted first, see that `harrow status` does not say overruled");
       return 1;
     }
     System.out.println("left " + group + ", as noted by " + Words.list(noted));

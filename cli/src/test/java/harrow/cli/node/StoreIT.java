@@ -196,6 +196,12 @@ class StoreIT {
     }
     witness.comesToHold(Map.of("truck", "offline")).withMembers(1);
     assertThat(witness.delivered()).containsExactlyInAnyOrder("online", "offline", "radio lost");
+    if (!end.equals("stop")) {
+      assertThat(witness.values.get("truck").presumed()).isEqualTo(end.equals("kill"));
+      assertThat(witness.all(Event.Message.class))
+          .map(Event.Message::presumed)
+          .containsExactly(end.equals("kill"));
+    }
   }
 
   @Test

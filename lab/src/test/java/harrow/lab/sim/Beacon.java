@@ -70,7 +70,8 @@ final class Beacon implements Protocol {
         Map.of(),
         Map.of(),
         List.of(),
-        Map.of());
+        Map.of(),
+        List.of());
   }
 
   @Override

@@ -86,6 +86,11 @@ public final class Switchboard {
     store.start();
   }
 
+  /** The device has run before, so it may have had clients that its disk does not show. */
+  public void onEarlierRun() {
+    returns.onEarlierRun();
+  }
+
   public void reloadWith(Reloader source) {
     reloader = source;
   }
@@ -190,9 +195,9 @@ public final class Switchboard {
     } else {
       session.wantKept(group, request.kept());
       boolean isUnsaid = request.after().equals(Optional.of(Position.UNSAID));
-      if (!isUnsaid || returns.mayBeReturning(group, request.passing())) {
-        request.after().ifPresent(heard -> session.positions.put(group, heard));
-      }
+      Optional<Position> after =
+          isUnsaid ? returns.positionOf(group, request.passing()) : request.after();
+      after.ifPresent(heard -> session.positions.put(group, heard));
       seat.join(nowUs, session, request.passing());
       if (isUnsaid && seat.holds(session)) {
         returns.onJoin(session, group, request.passing());

@@ -383,7 +383,8 @@ final class Wills implements Outlet {
         replicas -> replicas.of(group).mayFireInherited(needsCompany),
         answer -> {
           if (Objects.equals(answer.value(), true) && !barred) {
-            inherited.forEach(id -> attempt(new Ending(id, 0, true, _ -> {})));
+            inherited.forEach(
+                id -> attempt(new Ending(id, 0, true, claims -> claims.presumeEnded(id))));
             inherited = List.of();
           } else {
             lookUs = desk.nowUs() + LOOK_US;

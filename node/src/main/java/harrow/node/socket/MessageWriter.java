@@ -21,6 +21,7 @@ import java.util.Map;
 final class MessageWriter {
   private static final byte[] FROM = encode(",\"from\":");
   private static final byte[] PROVED = encode(",\"proved\":true");
+  private static final byte[] PRESUMED = encode(",\"presumed\":true");
   private static final byte[] UNPROVED = encode(",\"proved\":false");
   private static final byte[] TEXT = encode(",\"text\":");
   private static final byte[] DATA = encode(",\"data\":");
@@ -70,6 +71,9 @@ final class MessageWriter {
     line.string(message.from());
     line.raw(message.proved() ? PROVED : UNPROVED);
     Payload payload = message.payload();
+    if (payload.presumed()) {
+      line.raw(PRESUMED);
+    }
     if (payload.stored()) {
       stored(message, clockMs);
     } else if (payload.text()) {

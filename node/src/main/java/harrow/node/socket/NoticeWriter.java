@@ -248,6 +248,7 @@ public final class NoticeWriter {
     json.writeEndArray();
     strings("given_peers", status.givenPeers().stream().map(Object::toString).toList());
     strings("twins", status.twins());
+    strings("overruled", status.overruled());
     strings("revoked", status.revoked());
     generations("revoked_up_to", status.revokedUpTo());
     generations("reissued", status.reissued());

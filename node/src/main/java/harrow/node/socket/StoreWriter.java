@@ -106,6 +106,10 @@ final class StoreWriter {
       names.write("revoked");
       json.writeString(standIn.device());
     }
+    if (draft.payload().presumed()) {
+      names.write("presumed");
+      json.writeBoolean(true);
+    }
     if (draft.expires() && !record.erased()) {
       expiry(json, draft.lifetimeS() * 1000 - value.ageMs(), value.freshMs(), clockMs, names);
     }

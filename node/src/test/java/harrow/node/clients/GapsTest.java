@@ -219,6 +219,18 @@ class GapsTest {
     assertThat(gaps(joinUnsaid(pair.restartLast("cy", true), passes))).isEmpty();
   }
 
+  /** An old disk and a full one both leave the memory from before the client came. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aClientThatTheDiskHasLostIsToldOfTheRestart(boolean passes) {
+    assertThat(gaps(joinUnsaid(pair.add("cy"), passes))).as("in the first run").isEmpty();
+    Switchboard node = pair.restartLast("cy", false);
+    node.onEarlierRun();
+
+    assertThat(gaps(joinUnsaid(node, passes))).containsExactly("RESTART []");
+    assertThat(gaps(pair.join(node))).as("of one that says that it is new").isEmpty();
+  }
+
   @Test
   void soIsOneWhoseJoinOvertakesTheEndOfItsOldConnection() {
     ana.awaitMembers(1);

@@ -10,12 +10,15 @@ import harrow.node.store.InlineStore;
 import harrow.protocol.api.Payload;
 import harrow.protocol.api.Priority;
 import harrow.protocol.store.Draft;
+import harrow.protocol.store.LiveRecord;
 import harrow.protocol.store.Will;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A will that was put alone takes its node back into the group until others have it (X9). */
 class UnheardWillTest {
@@ -55,6 +58,33 @@ class UnheardWillTest {
     net.cutOff.clear();
     pass(15);
     assertThat(anasDisk.replicas.of(GROUP).read(0, Long.MAX_VALUE).values()).hasSize(1);
+  }
+
+  /** A snapshot from before a discard that ana never heard of would leave the same disk. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyAnEarlierRunsWillsArePresumed(boolean restarts) {
+    var keyless = new Draft("", new Payload(new byte[1], false), false, Draft.FOR_EVER);
+    truck.ask(
+        new Request.ForStore(
+            new StoreRequest.Claim(GROUP, "d", "van", new Will(keyless, Priority.NORMAL))));
+    pass(2);
+    if (restarts) {
+      cysDisk.close();
+      cysDisk = useStore(net.restartLast("cy", true), "cy");
+    } else {
+      truck.leave();
+    }
+    pass(15);
+
+    assertThat(ana.all(Notice.Message.class))
+        .map(notice -> notice.message().payload())
+        .map(sent -> sent.stored() ? LiveRecord.of(sent).record().draft().payload() : sent)
+        .map(Payload::presumed)
+        .containsExactly(restarts, restarts);
+    assertThat(anasDisk.replicas.of(GROUP).read(0, Long.MAX_VALUE).values())
+        .map(value -> value.record().draft().payload().presumed())
+        .containsExactly(restarts);
   }
 
   @Test

@@ -149,7 +149,8 @@ class MemoryTest {
             Map.of(),
             Map.of(),
             none,
-            Map.of());
+            Map.of(),
+            none);
     return new Notice.Report(status, List.of()).weight();
   }
 

@@ -81,6 +81,7 @@ class ClaimsTest {
     Stamp stamp = fire(first).orElseThrow();
     first.reboot();
     assertThat(first.replicas.claimsByGroup()).isEqualTo(Map.of(Camp.GROUP, List.of(ID)));
+    first.tell(replica -> replica.claims().presumeEnded(ID));
     assertThat(fire(first)).contains(stamp);
     first.put("truck", "towed");
     assertThat(fire(first)).isEmpty();

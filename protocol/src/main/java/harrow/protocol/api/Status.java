@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param reissued for revoked names, the latest generation seen here that no revocation covers
  * @param informed peers that have confirmed that they hold every revocation handed to this node
  * @param counters running totals, by the lower-case name of their {@link Counter}
+ * @param overruled groups in which its last join or leave, of an earlier run, has not taken effect
  */
 public record Status(
     Site site,
@@ -24,7 +25,8 @@ public record Status(
     Map<String, Integer> revokedUpTo,
     Map<String, Integer> reissued,
     List<String> informed,
-    Map<String, Long> counters) {
+    Map<String, Long> counters,
+    List<String> overruled) {
   /**
    * Where this node is.
    *

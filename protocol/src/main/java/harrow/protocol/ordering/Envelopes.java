@@ -23,7 +23,7 @@ final class Envelopes {
    */
   static final int PIECE_BYTES = 4 << 10;
 
-  /** The bits of an entry's first byte. */
+  /** The bits of an entry's first number. */
   private static final int TEXT = 1;
 
   private static final int UNFINISHED = 2;
@@ -33,6 +33,7 @@ final class Envelopes {
   private static final int SIGNED = 32;
   private static final int INTRODUCED = 64;
   private static final int OBJECTION = 128;
+  private static final int PRESUMED = 256;
 
   /** What a message says. It has ages only if its sender dated it. */
   record Content(Payload payload, Dating.@Nullable Ages ages) {}
@@ -100,6 +101,7 @@ final class Envelopes {
 
   private static void describe(Content content, int bits, Writer out) {
     int form = (content.payload.text() ? TEXT : 0) | (content.payload.stored() ? STORED : 0);
+    form |= content.payload.presumed() ? PRESUMED : 0;
     out.number(bits | form | (content.ages == null ? 0 : DATED));
     if (content.ages != null) {
       content.ages.write(out);
@@ -128,7 +130,7 @@ final class Envelopes {
         new Reader(
             key.open(lane, entry.counter(), entry.sealed())
                 .orElseThrow(() -> new MalformedException("not sealed in this view")));
-    int bits = in.upTo(2 * OBJECTION - 1);
+    int bits = in.upTo(2 * PRESUMED - 1);
     boolean continued = (bits & CONTINUED) != 0;
     if ((bits & UNFINISHED) != 0) {
       require(in.remaining() == PIECE_BYTES, "a short piece");
@@ -153,7 +155,9 @@ final class Envelopes {
     byte[] signature = (bits & SIGNED) == 0 ? null : in.blob();
     byte[] bytes = pieces.finish(entry, (bits & CONTINUED) != 0, in.raw(in.remaining()));
     Content content =
-        new Content(new Payload(bytes, (bits & TEXT) != 0, (bits & STORED) != 0), ages);
+        new Content(
+            new Payload(bytes, (bits & TEXT) != 0, (bits & STORED) != 0, (bits & PRESUMED) != 0),
+            ages);
     require(bytes.length <= content.payload.maxBytes(), "payload too long");
     Supplier<byte[]> statement = () -> statement(entry.lane(), entry.counter(), bits, content);
     boolean objection = (bits & OBJECTION) != 0;

@@ -20,6 +20,11 @@ record LastRequest(boolean joins, long boot, long uptimeUs) {
     return new LastRequest(joins, station.boot.id(), uptimeOf(station));
   }
 
+  /** The same request, which can outbid nothing any more. */
+  LastRequest undated() {
+    return new LastRequest(joins, 0, 0);
+  }
+
   /** Whether its age is known, which takes a clock that has run ever since. */
   boolean isDated(Station station) {
     return boot != 0 && boot == station.boot.id();

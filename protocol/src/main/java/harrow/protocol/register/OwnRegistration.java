@@ -76,9 +76,9 @@ final class OwnRegistration {
 
   void onRestored() {
     signed = register.find(station.identity.name());
-    if (isOverruled()) {
+    if (isOverruled() && request instanceof LastRequest earlier) {
       // An earlier run has given way already, or the record is stale.
-      remember(null);
+      remember(earlier.undated());
     }
     if (latest() instanceof Registration join
         && join.isJoin()
@@ -143,7 +143,6 @@ final class OwnRegistration {
   void review() {
     if (isOverruled() && request instanceof LastRequest undated && !undated.isDated(station)) {
       warn(undated);
-      remember(null);
     }
     if (isAtOdds() && station.agenda.due(correctedUs + CORRECTION_GAP_US)) {
       correctedUs = station.nowUs();
@@ -170,8 +169,11 @@ final class OwnRegistration {
             && (held.equals(signed) || hasCorrected));
   }
 
-  /** Whether an earlier run's request has met its opposite, with a higher number. */
-  private boolean isOverruled() {
+  /**
+   * Whether an earlier run's request has met its opposite, with a higher number. It is kept until
+   * the next request, so that every status says so.
+   */
+  boolean isOverruled() {
     return wish == Wish.NONE
         && request != null
         && latest() instanceof Registration latest
@@ -256,7 +258,11 @@ final class OwnRegistration {
 
   /** Whether it has a registration that no tree will carry, or needs to know that one's age. */
   boolean hasNews() {
-    return hasLeft() || isOverruled() || (request != null && !register.hasMembership());
+    return hasLeft()
+        || (request != null
+            && (isOverruled()
+                ? !hasWarned || request.isDated(station)
+                : !register.hasMembership()));
   }
 
   /** It may have been signed under an earlier credential, and is none the worse for that. */

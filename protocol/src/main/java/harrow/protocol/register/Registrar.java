@@ -181,6 +181,15 @@ public final class Registrar implements Service {
     return byGroup.get(group) instanceof Kept kept && kept.own.hasLeft();
   }
 
+  /** The groups in which an earlier run's join or leave has given way to its opposite (G8). */
+  public List<String> overruled() {
+    return byGroup.values().stream()
+        .filter(kept -> kept.own.isOverruled())
+        .map(kept -> kept.register.group)
+        .sorted()
+        .toList();
+  }
+
   OwnRegistration open(String group) {
     return use(group).own;
   }

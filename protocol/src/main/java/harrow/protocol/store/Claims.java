@@ -133,6 +133,18 @@ public final class Claims {
   }
 
   /**
+   * Marks the will of an earlier run's claim. That run may have discarded it on a disk that is
+   * lost, and no member in reach need have heard so. One that it had put already is in no doubt.
+   */
+  public void presumeEnded(long id) {
+    if (note(id) instanceof Note note && note.will instanceof Will will && note.firedUs == 0) {
+      save(
+          id,
+          new Note(note.name, note.stamp, new Will(will.draft().asPresumed(), will.priority()), 0));
+    }
+  }
+
+  /**
    * Stores a claim's will if it has a key, and returns its message unless there is none to send. It
    * may be called again until the claim is discarded, and the will keeps its stamp.
    *

@@ -27,6 +27,7 @@ public record Draft(String key, Payload payload, boolean clear, long lifetimeS) 
 
   private static final int TEXT = 1;
   private static final int CLEAR = 2;
+  private static final int PRESUMED = 4;
 
   static Draft clearing(String key) {
     return new Draft(key, new Payload(new byte[0], true), true, FOR_EVER);
@@ -37,20 +38,30 @@ public record Draft(String key, Payload payload, boolean clear, long lifetimeS) 
   }
 
   Draft withBytes(byte[] bytes) {
-    return new Draft(key, new Payload(bytes, payload.text()), clear, lifetimeS);
+    return with(bytes, payload.presumed());
+  }
+
+  Draft asPresumed() {
+    return with(payload.bytes(), true);
+  }
+
+  private Draft with(byte[] bytes, boolean presumed) {
+    return new Draft(key, new Payload(bytes, payload.text(), false, presumed), clear, lifetimeS);
   }
 
   void write(Writer out) {
-    out.text(key).number((payload.text() ? TEXT : 0) | (clear ? CLEAR : 0));
+    int form = (payload.text() ? TEXT : 0) | (payload.presumed() ? PRESUMED : 0);
+    out.text(key).number(form | (clear ? CLEAR : 0));
     out.number(lifetimeS + 1).blob(payload.bytes());
   }
 
   static Draft read(Reader in) {
     String key = readString(in, MAX_KEY_BYTES);
-    int bits = in.upTo(TEXT | CLEAR);
+    int bits = in.upTo(TEXT | CLEAR | PRESUMED);
     long lifetimeS = in.number() - 1;
     require(lifetimeS <= MAX_LIFETIME_S, "lifetime too long");
-    Payload payload = new Payload(in.raw(in.upTo(MAX_BYTES)), (bits & TEXT) != 0);
+    Payload payload =
+        new Payload(in.raw(in.upTo(MAX_BYTES)), (bits & TEXT) != 0, false, (bits & PRESUMED) != 0);
     return new Draft(key, payload, (bits & CLEAR) != 0, lifetimeS);
   }
 

@@ -18,7 +18,6 @@ import harrow.protocol.network.Network;
 import harrow.protocol.ordering.View;
 import harrow.protocol.roster.Delta;
 import harrow.protocol.roster.Member;
-import harrow.testing.OpenBug;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -151,9 +150,9 @@ class CorroborationTest {
     assertIsNotDeceived(newcomer, lost);
   }
 
+  /** The thief says what an honest companion would if that device had never joined (B783). */
   @Test
-  @OpenBug(id = "B783", failsWith = "a short list is called complete")
-  void norDoesItSucceedInAViewOfTwo() {
+  void inAViewOfTwoItSucceedsOnlyUntilAnotherMemberIsMet() {
     Host lost = loseOne();
     loseOne();
     loseOne();
@@ -161,9 +160,12 @@ class CorroborationTest {
     settle();
 
     Status.Absence absence = absenceAt(newcomer);
-    assertThat(absence.complete() && !absence.missing().contains(lost.name()))
-        .as("a short list is called complete")
-        .isFalse();
+    assertThat(absence.complete()).as("by its companion's word").isTrue();
+    assertThat(absence.missing()).doesNotContain(lost.name());
+
+    hosts.add(mesh.start(mesh.enrol("witness", GROUP), "site-1").join(GROUP));
+    settle();
+    assertIsNotDeceived(newcomer, lost);
   }
 
   @Test

@@ -278,9 +278,15 @@ class OutlastingTest {
     assertThat(absenceAt(first).missing()).containsExactly("dan");
     assertThat(dan.engine().belongs(GROUP)).isTrue();
     assertThat(dan.overruled()).containsExactly(GROUP);
+    assertThat(dan.status().overruled()).containsExactly(GROUP);
+    dan.restart(dan.disk());
+    mesh.runFor(30 * SECOND);
+    assertThat(absenceAt(first).missing()).containsExactly("dan");
+    assertThat(dan.status().overruled()).as("in a later run").containsExactly(GROUP);
 
     dan.resign(GROUP);
     mesh.runFor(10 * SECOND);
+    assertThat(dan.status().overruled()).isEmpty();
     assertThat(absenceAt(first).missing()).isEmpty();
   }
 

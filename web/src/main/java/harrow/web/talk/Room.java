@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns one group's events into its transcript. */
 final class Room {
+  private static final String PRESUMED = " (presumed will)";
+
   final String group;
   final Presence presence;
   final Sending sending;
@@ -135,17 +137,23 @@ final class Room {
   void onMessage(Event.Message message, String node) {
     String device = message.from().name();
     String key = key(message.view(), message.seq());
-    Entry line = Entry.line(group, key, device, message.proved(), Speech.of(message.payload()));
+    Speech said = Speech.of(message.payload());
+    Speech shown = message.presumed() ? reworded(said, said.text() + PRESUMED) : said;
+    Entry line = Entry.line(group, key, device, message.proved(), shown);
     transcript.add(line);
     if (device.equals(node)) {
       sending.recognise(message.payload(), line);
     }
   }
 
+  private static Speech reworded(Speech said, String text) {
+    return new Speech(said.person(), said.urgent(), said.waitedMin(), text);
+  }
+
   void onValue(Event.Message message, Value value) {
     Speech said = Speech.of(value.payload());
     String text = value.key() + (value.cleared() ? " is cleared" : " = " + said.text());
-    Speech shown = new Speech(said.person(), said.urgent(), said.waitedMin(), text);
+    Speech shown = reworded(said, value.presumed() ? text + PRESUMED : text);
     String key = key(message.view(), message.seq());
     transcript.add(Entry.line(group, key, message.from().name(), message.proved(), shown));
   }
