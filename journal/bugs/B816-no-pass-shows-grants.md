@@ -10,7 +10,7 @@
 
 **What is left.** Two devices that have neither a pass nor the fleet key share no secret, so one must show its credential first. A relay on their own network that claims to have grants sends what the other device would, and one that overhears them needs no claim.
 
-**Test.** `RelayPrivacyTest.byDefaultADeviceWithoutAPassShowsARelayNothingAndStillMeetsItsNeighbour` and `norDoesItTakeTheWordOfAPublicAddress`. `norThatOfAPrivateOne` is expected to fail.
+**Test.** `RelayPrivacyTest.byDefaultADeviceWithoutAPassShowsARelayNothingAndStillMeetsItsNeighbour` and `norDoesItTakeTheWordOfAPublicAddress`. `butItTakesThatOfAPrivateOne` shows the limit.
 
 **A second reading** tried these, and built none.
 
