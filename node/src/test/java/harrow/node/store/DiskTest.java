@@ -94,6 +94,56 @@ class DiskTest {
         .startsWith("records of greedy are not kept");
   }
 
+  /** A split allows any author 2 MiB. That leaves 2 for the others' puts, and 6 for a merge. */
+  @Test
+  void andWhatItHasBeyondTwiceItsShareTakesNoRoomFromTheOthers() {
+    Node greedy = greedy("greedy");
+    Node ana = camp.node("ana");
+    camp.link(ana, greedy);
+    camp.settle();
+    camp.cut(ana, greedy);
+    Node bo = camp.node("bo");
+    Node cy = camp.node("cy");
+    bo.putMany("bo", 17, LARGE);
+    cy.putMany("cy", 16, LARGE);
+    camp.link(ana, bo, cy);
+    camp.settle();
+    ana.put("ana", LARGE);
+    assertThatThrownBy(() -> ana.put("more", LARGE)).hasMessageContaining("is full at 4 MiB");
+
+    for (int side = 0; side < 5; side++) {
+      Node apart = camp.node("apart" + side);
+      apart.putMany("apart" + side, 17, LARGE);
+      camp.link(ana, apart);
+      camp.settle();
+      camp.cut(ana, apart);
+    }
+    assertThat(ana.values().keySet().stream().filter(key -> !key.startsWith("greedy")).count())
+        .isEqualTo((6 << 20) / LARGE.length());
+  }
+
+  @Test
+  void andAllSuchAuthorsHaveOneRoomForThat() {
+    List<Node> authors = List.of(greedy("first"), greedy("second"));
+    Node ana = camp.node("ana");
+    for (Node author : authors) {
+      camp.link(ana, author);
+      camp.settle();
+      camp.cut(ana, author);
+    }
+    // Each has its 2 MiB, and they share 6.
+    assertThat(ana.values().size()).isEqualTo((10 << 20) / LARGE.length());
+  }
+
+  /** The nodes that are made after it have 4 MiB for the group, and 1 MiB for an author. */
+  private Node greedy(String name) {
+    camp.limits = Limits.DEFAULT;
+    Node greedy = camp.node(name);
+    greedy.putMany(name, 200, LARGE);
+    camp.limits = new Limits(4 << 20, 1 << 20);
+    return greedy;
+  }
+
   @Test
   void aNewcomerTakesAllThatAnEarlierBuildLetAnAuthorPut() {
     Node ana = camp.node("ana");
