@@ -801,5 +801,6 @@ Their pages were written while they were open.
 - [B1124](bugs/B1124-upgraded-authority-forgets-a-loss.md): an upgraded authority forgot a loss
 - [B1201](bugs/B1201-stop-at-a-slow-disk.md): a stop leaves a request at a slow disk unanswered
 - [B1450](bugs/B1450-a-damaged-message-is-not-restored.md): a lone damaged message was no longer restored
+- [B1580](bugs/B1580-a-log-overwritten-during-a-save.md): a log that was overwritten during a large save spoiled the store
 - [B1260](bugs/B1260-authority-opens-every-store.md): the authority's key opened the store of a key that never left its device
 - [B1262](bugs/B1262-relay-revoked-with-a-device.md): a revocation did not cross a relay that was revoked with it

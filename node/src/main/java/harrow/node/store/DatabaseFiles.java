@@ -51,6 +51,7 @@ final class DatabaseFiles {
   private final Set<Integer> marks = new HashSet<>();
 
   private @Nullable Object logKey;
+  private boolean hasLostLog;
 
   /** Makes the file if there is none. SQLite gives its log the same permissions. */
   DatabaseFiles(Path file) throws IOException {
@@ -111,6 +112,14 @@ final class DatabaseFiles {
     return next;
   }
 
+  /**
+   * SQLite copies a log into the file unchecked. A commit writes page 1 after all that it had no
+   * memory for, so the log is whole if its frames lead from its header to that mark.
+   */
+  void onCommit(int mark) throws IOException {
+    hasLostLog |= !logMark(Long.MAX_VALUE).equals(Optional.of(mark));
+  }
+
   /** The file has taken that commit in, so a copy from before it is no longer ours. */
   void onCheckpoint(int mark) {
     marks.retainAll(Set.of(mark));
@@ -161,7 +170,7 @@ final class DatabaseFiles {
   }
 
   private boolean isOverwritten() throws IOException {
-    if (!marks.contains(fileMark())) {
+    if (hasLostLog || !marks.contains(fileMark())) {
       return true;
     }
     if (logKey == null || !isInPlace(log, logKey)) {

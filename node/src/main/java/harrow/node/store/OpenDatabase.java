@@ -194,6 +194,7 @@ final class OpenDatabase implements AutoCloseable {
     execute("PRAGMA application_id = " + mark);
     prepare("COMMIT").execute();
     writing = false;
+    files.onCommit(mark);
     try {
       // SQLite would copy the log into a backup that has been written over the file.
       if (files.areOurs()) {

@@ -20,6 +20,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** X11: a copy of the store is put back, by the written steps or carelessly. */
 class RestoreTest extends KeptCamp {
+  /** Together they are twice what SQLite may hold in memory. */
+  private static final int NOTES = 140;
+
   @Test
   void aBackupBesideTheLogOfAKilledNodeOpensWhole() throws IOException {
     List<String> sent = new ArrayList<>(sendMany(ana, "early", 50));
@@ -119,6 +122,48 @@ class RestoreTest extends KeptCamp {
     bo.put("new", "v");
     bo.reboot();
     assertThat(bo.values()).hasSize(71);
+  }
+
+  /** A large transaction has pages in its log before its commit, and the mark far behind them. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void andALogThatIsOverwrittenDuringALargeSave(boolean isEmptied, @TempDir Path directory)
+      throws IOException {
+    MachineTime time = new MachineTime(() -> camp.nowUs, () -> 0, "", 0);
+    try (var storage = new SqliteStorage(directory, ana.identity, camp.entropy, time, _ -> {})) {
+      putNotes(storage, 1);
+      storage.commit();
+      Path log;
+      try (Stream<Path> files = Files.list(directory)) {
+        log = files.filter(file -> file.toString().endsWith("-wal")).findFirst().orElseThrow();
+      }
+      byte[] copy = isEmptied ? new byte[0] : Files.readAllBytes(log);
+      putNotes(storage, 2);
+      storage.commit();
+
+      putNotes(storage, 3);
+      Files.write(log, copy);
+      assertThatThrownBy(storage::commit).hasMessageContaining("removed or replaced");
+      storage.rollBack();
+
+      for (int id = 0; id < NOTES; id++) {
+        assertThat(storage.of("ops").note(1, id)).as("note %d", id).isEqualTo(noteOf(2));
+      }
+      putNotes(storage, 4);
+      storage.commit();
+    }
+  }
+
+  private static void putNotes(SqliteStorage storage, int version) {
+    for (int id = 0; id < NOTES; id++) {
+      storage.of("ops").putNote(1, id, noteOf(version));
+    }
+  }
+
+  private static byte[] noteOf(int version) {
+    byte[] note = new byte[60_000];
+    note[0] = (byte) version;
+    return note;
   }
 
   @Test
