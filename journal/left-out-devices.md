@@ -17,7 +17,14 @@ The gap errs the other way. There the message's age travels to the device, so ti
 
 - **No recipient knew the device.** It then sends the same frames as a newcomer that lies.
 - **The author's machine was rebooted in between, or the witness's was off for longer than it had known the device.** Without a trusted wall clock, its disk is the same after a minute off as after a week.
-- **The author never hears of it.** No other node has an upper bound on the message's age, unless it had the message live. Letting those sign too was not built.
+- **The author never hears of it.** Only its signature adds a device.
+
+## A second reading
+
+A second reader, a model, tried to tell the first two apart. Wall clocks are no evidence, the device's own word is a thief's too, and a lone author shares no event with anybody between the split and its reboot. They are limits.
+
+One part could be told apart. A recipient that has stayed on has an upper bound on the message's age (X3), so it now adds that to the testimony, and a rebooted author signs on its word. Such a recipient could hand the message over in any case.
+The first try asked the witness itself for the bound. It had none, since it had fetched its copy from the rebooted author. The bound is also loose in a view that an early call has made, since it then counts from the last roll call that this member answered.
 
 ## What was nearly missed
 

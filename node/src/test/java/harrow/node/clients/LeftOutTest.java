@@ -18,7 +18,6 @@ import harrow.protocol.store.Kept;
 import harrow.protocol.store.Limits;
 import harrow.protocol.store.PostReader;
 import harrow.protocol.store.Unread;
-import harrow.testing.OpenBug;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -272,8 +271,7 @@ class LeftOutTest {
 
   /** The author's disk is the same as if it had kept the message later, and been off for less. */
   @Test
-  @OpenBug(id = "B994", failsWith = "a newcomer's gaps")
-  void oneThatJoinedWhileEveryHolderWasOffGetsNoGap() {
+  void oneThatJoinedWhileEveryHolderWasOffIsToldThatItMayHaveBelonged() {
     keep("before");
     disks.get("cy").close();
     net.boot++;
@@ -283,12 +281,12 @@ class LeftOutTest {
     useDisk(cy, "cy");
     net.join(cy);
     heal();
-    assertThat(toldTo(reader)).as("a newcomer's gaps").isEmpty();
+    assertThat(toldTo(reader)).containsExactly(GAP);
   }
 
+  /** That disk is the same again, although here the join came first. */
   @Test
-  @OpenBug(id = "B780", failsWith = "after its author's reboot")
-  void itGetsTheMessageEvenSo() {
+  void soIsOneThatJoinedBeforeALoneAuthorSentAndWasRebooted() {
     Client reader = arrive();
     keep("order");
     disks.get("cy").close();
@@ -297,7 +295,35 @@ class LeftOutTest {
     useDisk(cy, "cy");
     net.join(cy);
     heal();
-    assertThat(toldTo(reader)).as("after its author's reboot").containsExactly("order");
+    assertThat(toldTo(reader)).containsExactly(GAP);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRecipientThatHasStayedOnDatesTheMessageForItsRebootedAuthor(boolean joinsFirst) {
+    useDisk(net.bo, "bo");
+    net.join(net.bo);
+    heal();
+    for (Switchboard near : List.of(cy, net.bo)) {
+      List.of(net.ana, dan).forEach(far -> net.apart.add(Set.of(near, far)));
+    }
+    // Their view comes of a roll call, which bounds the age of its messages closely (O17).
+    net.cutOff.add(cy);
+    pass(10);
+    heal();
+    Client reader = joinsFirst ? arrive() : null;
+    pass(5);
+    keep("order");
+    pass(5);
+    reader = joinsFirst ? reader : arrive();
+    disks.get("cy").close();
+    net.boot++;
+    cy = net.restartLast("cy", true);
+    useDisk(cy, "cy");
+    net.join(cy);
+    net.apart.clear();
+    heal();
+    assertThat(toldTo(reader)).isEqualTo(joinsFirst ? List.of("order") : List.of());
   }
 
   /** It could as well be a newcomer that lies about its age. */

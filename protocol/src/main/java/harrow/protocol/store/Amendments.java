@@ -1,6 +1,7 @@
 package harrow.protocol.store;
 
 import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.SECOND;
 import static harrow.protocol.wire.MalformedException.require;
 
 import harrow.protocol.api.Seniority;
@@ -26,8 +27,9 @@ import org.jspecify.annotations.Nullable;
  * Adds to a feed's recipients the devices that belonged without its author's knowing (H11).
  *
  * <p>No two clocks are compared. A witness says for how long it has known the device, and the
- * author, which alone knows how old its messages are, signs for those that are younger. Time that
- * goes uncounted on the way makes the join seem later, so it never lets a newcomer in.
+ * author signs for the messages that are younger, by its own uptime or else by a recipient's bound
+ * on their age. Time that goes uncounted on the way makes the join seem later, so it never lets a
+ * newcomer in.
  */
 final class Amendments {
   /** The engine's clock and the store's are each tied to the uptime within 10 ms. */
@@ -159,6 +161,7 @@ final class Amendments {
     boolean hasNews = false;
     for (Map.Entry<String, Join> each : leftOutOf(feed).entrySet()) {
       hasNews |= testify(feed, each.getKey(), each.getValue());
+      hasNews |= date(feed, each.getKey());
     }
     return hasNews;
   }
@@ -175,7 +178,42 @@ final class Amendments {
       return false;
     }
     long knownMs = Math.clamp((records.nowUs() - knownUs) / MS, 0, LiveRecord.MAX_AGE_MS);
-    Testimony own = new Testimony(join.generation(), join.serial(), first.post().seq(), knownMs);
+    return sign(
+        new Testimony(join.generation(), join.serial(), first.post().seq(), knownMs, false),
+        first,
+        device);
+  }
+
+  /** Says that the message was surely sent after the join, in case its author cannot know. */
+  private boolean date(Feed feed, String device) {
+    if (!(records.get(RecordKind.CLAIM, Testimony.keyOf(feed, device)) instanceof Held held)
+        || held.author().name().equals(device)
+        || !(Testimony.in(held, feed, entitlement) instanceof Testimony word)
+        || word.isDated()
+        || !(posts.find(feed, word.fromSeq()) instanceof HeldPost first)) {
+      return false;
+    }
+    long oldestUs = first.post().body().keepS() * SECOND - first.freshUs(records);
+    long knownMs = Math.min(knownForUs(held, word) / MS, LiveRecord.MAX_AGE_MS);
+    return first.freshUs(records) > 0
+        && oldestUs < belongedForUs(held, word)
+        && sign(
+            new Testimony(word.generation(), word.serial(), word.fromSeq(), knownMs, true),
+            first,
+            device);
+  }
+
+  private long knownForUs(Held held, Testimony word) {
+    return records.nowUs() - held.bornUs() + word.knownMs() * MS;
+  }
+
+  private long belongedForUs(Held held, Testimony word) {
+    long knownForUs = knownForUs(held, word);
+    return knownForUs - knownForUs / DRIFT - MARGIN_US;
+  }
+
+  private boolean sign(Testimony own, HeldPost first, String device) {
+    Feed feed = first.feed();
     Held held = records.get(RecordKind.CLAIM, Testimony.keyOf(feed, device));
     if (held != null
         && (!records.clock.canSucceed(held.record().stamp().timeUs())
@@ -189,10 +227,8 @@ final class Amendments {
   }
 
   private boolean amend(Feed feed) {
-    boolean knowsAges =
-        feed.isOfThisRun || (feed.extent.boot != 0 && feed.extent.boot == records.shelf.boot());
     // A device that was issued again may hold feeds of a key that it no longer has.
-    if (!knowsAges || !records.hasOwnKey(feed.author)) {
+    if (!records.hasOwnKey(feed.author)) {
       return false;
     }
     Map<Feed, Map<String, Entry>> added = new LinkedHashMap<>();
@@ -219,11 +255,11 @@ final class Amendments {
         || held.author().name().equals(device)
         || !(Testimony.in(held, feed, entitlement) instanceof Testimony word)
         || word.generation() != join.generation()
-        || word.serial() != join.serial()) {
+        || word.serial() != join.serial()
+        || !(word.isDated() || knowsAges(feed))) {
       return null;
     }
-    long knownForUs = records.nowUs() - held.bornUs() + word.knownMs() * MS;
-    long belongedForUs = knownForUs - knownForUs / DRIFT - MARGIN_US;
+    long belongedForUs = belongedForUs(held, word);
     if (join.sawItArrive() && belongedForUs < records.nowUs() - knownUs(join) + Promised.SPLIT_US) {
       // The witness only met it on its way in. It waits for nothing earlier, which would be out of
       // order.
@@ -253,6 +289,11 @@ final class Amendments {
             ? Entry.NO_EARLIER
             : Math.max(0, feed.extent.lastSentUs - before.getFirst().sentByUs()) / MS;
     return new Entry(join.generation(), first.post().seq(), earlierMs);
+  }
+
+  /** After a reboot this node's ages are too low. */
+  private boolean knowsAges(Feed own) {
+    return own.isOfThisRun || (own.extent.boot != 0 && own.extent.boot == records.shelf.boot());
   }
 
   /** The wall clock covers a time for which the whole machine stood still. */

@@ -16,8 +16,10 @@ import org.jspecify.annotations.Nullable;
  * @param serial that of the device's registration
  * @param fromSeq the witness had not heard of that when the messages before this one were sent
  * @param knownMs for how long it had known of it when it signed
+ * @param isDated whether the message {@code fromSeq} was surely sent after that, by its signer's
+ *     {@link Freshness}. Any recipient may add this to another's word.
  */
-record Testimony(int generation, int serial, long fromSeq, long knownMs) {
+record Testimony(int generation, int serial, long fromSeq, long knownMs, boolean isDated) {
   /** Its groups are the feed's key and the device. */
   static final Pattern KEY = Pattern.compile("omitted ([0-9a-f]{16}) (.+)");
 
@@ -40,7 +42,8 @@ record Testimony(int generation, int serial, long fromSeq, long knownMs) {
           in.upTo(Integer.MAX_VALUE),
           in.upTo(Integer.MAX_VALUE),
           Math.max(ownFromSeq, in.upTo(Spans.MAX_SEQ)),
-          LiveRecord.readAgeMs(in));
+          LiveRecord.readAgeMs(in),
+          in.remaining() > 0 && in.flag());
     } catch (MalformedException _) {
       return null;
     }
@@ -48,6 +51,7 @@ record Testimony(int generation, int serial, long fromSeq, long knownMs) {
 
   Draft about(Feed feed, String device, long lifetimeS) {
     Writer out = new Writer(16).number(generation).number(serial).number(fromSeq).number(knownMs);
+    out.flag(isDated);
     return new Draft(keyOf(feed, device), new Payload(out.toBytes(), false), false, lifetimeS);
   }
 
@@ -56,6 +60,9 @@ record Testimony(int generation, int serial, long fromSeq, long knownMs) {
     if (generation != other.generation) {
       return generation > other.generation;
     }
-    return serial == other.serial ? fromSeq < other.fromSeq : serial > other.serial;
+    if (serial != other.serial) {
+      return serial > other.serial;
+    }
+    return fromSeq == other.fromSeq ? isDated && !other.isDated : fromSeq < other.fromSeq;
   }
 }
