@@ -36,6 +36,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [What an emptied disk sends alone](emptied-authors.md)
 - [An ending assumes nothing that nobody confirmed](endings.md)
 - [Kept messages say what is known](kept-messages-say-what-is-known.md)
+- [Forks in an author's history](forks.md)
 - [Keys on time](keys-on-time.md)
 - [Kept messages for devices that their author had not heard of](left-out-devices.md)
 - [Stores and new keys](stores-and-new-keys.md)
@@ -226,7 +227,7 @@ The reports of the large runs are in [results/](results).
 - [B878](bugs/B878-later-verdicts.md): verdicts come later than their tests ask
 - [B879](bugs/B879-a-large-bucket-passes-for-a-wide-uplink.md): a shaper's large bucket passed for a wide uplink
 - [B881](bugs/B881-leavers-dial-across-the-uplinks.md): a mass leave on long paths ended unconfirmed
-- [B994](bugs/B994-newcomer-gets-a-needless-gap.md): after a reboot, a newcomer gets a gap for older messages (open if no member knows better)
+- [B994](bugs/B994-newcomer-gets-a-needless-gap.md): after a reboot, a newcomer gets a gap for older messages (a limit if no member knows better)
 - [B998](bugs/B998-commands-wait-for-a-frozen-node.md): commands wait for ever at a frozen node
 - [B1023](bugs/B1023-stamp-freezes-a-key.md): a stamp far ahead freezes a key
 - [B1024](bugs/B1024-unproved-names.md): a member can send under another's name

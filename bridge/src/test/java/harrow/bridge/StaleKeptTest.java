@@ -78,6 +78,7 @@ class StaleKeptTest {
             new Payload.Text("go"),
             List.of(),
             List.of(),
+            false,
             freshFor);
     return marksOn(Envelope.unwrap(message).orElseThrow());
   }

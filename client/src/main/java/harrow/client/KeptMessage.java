@@ -18,8 +18,9 @@ import java.util.stream.Stream;
  * @param expiresIn the most time that it can have left
  * @param key that under which it replaces its author's earlier message, if any
  * @param replaces the last with that key in each of its author's last other feeds
- * @param conflicts others with that author and key that stand beside it, since their author had
- *     lost its disk between them and nobody knows which is the later
+ * @param conflicts others with that author and key, which may have expired. Their author had lost
+ *     its disk between them and this one, so nobody knows which is the later.
+ * @param unordered whether it may be older than some of its author's that came before it
  * @param freshFor the least time that it has left, which is zero once a holder has been rebooted
  */
 public record KeptMessage(
@@ -36,6 +37,7 @@ public record KeptMessage(
     Payload payload,
     List<String> replaces,
     List<String> conflicts,
+    boolean unordered,
     Duration freshFor) {
   public KeptMessage(
       String group,
@@ -51,7 +53,7 @@ public record KeptMessage(
       Payload payload) {
     this(
         group, id, from, proved, sent, received, late, expiresIn, key, file, payload, List.of(),
-        List.of(), expiresIn);
+        List.of(), false, expiresIn);
   }
 
   /** Returns whether it shows that one to be outdated. The node may know of more that are. */
@@ -92,6 +94,7 @@ public record KeptMessage(
         payload,
         replaces,
         conflicts,
+        unordered,
         fresh.isNegative() ? Duration.ZERO : fresh);
   }
 
@@ -110,6 +113,7 @@ public record KeptMessage(
         Payload.of(new byte[0]),
         replaces,
         conflicts,
+        unordered,
         freshFor);
   }
 }

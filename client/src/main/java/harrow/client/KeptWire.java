@@ -41,6 +41,7 @@ final class KeptWire {
         Wire.payload(json),
         Wire.texts(json, "replaces"),
         Wire.texts(json, "conflicts"),
+        json.path("unordered").asBoolean(),
         Duration.ofMillis(json.path("fresh_ms").asLong()));
   }
 

@@ -50,7 +50,8 @@ public final class KeptWords {
 
   private static Optional<String> conflict(KeptMessage message) {
     return message.conflicts().isEmpty()
-        ? Optional.empty()
+        ? Optional.of("may be older than others of " + message.from() + " that came before it")
+            .filter(_ -> message.unordered())
         : Optional.of(
             "conflicts with %s, and it is not known which is the later"
                 .formatted(String.join(", ", message.conflicts())));
@@ -184,6 +185,9 @@ public final class KeptWords {
             .put("expires_ms", message.expiresIn().toMillis())
             .put("fresh_ms", message.freshFor().toMillis());
     message.key().ifPresent(key -> json.put("key", key));
+    if (message.unordered()) {
+      json.put("unordered", true);
+    }
     if (!message.conflicts().isEmpty()) {
       json.putPOJO("conflicts", message.conflicts());
     }

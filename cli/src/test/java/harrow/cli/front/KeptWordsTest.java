@@ -6,6 +6,7 @@ import harrow.client.KeptMessage;
 import harrow.client.Send;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
@@ -17,6 +18,29 @@ class KeptWordsTest {
         .singleElement()
         .asString()
         .contains("Unproved", "cho");
+  }
+
+  @Test
+  void soDoesOneWhosePlaceInItsAuthorsOrderIsInDoubt() {
+    KeptMessage message =
+        new KeptMessage(
+            "ops",
+            "cho.f.1",
+            "cho",
+            true,
+            Instant.EPOCH,
+            Instant.EPOCH,
+            false,
+            Duration.ofHours(1),
+            Optional.empty(),
+            Optional.empty(),
+            Send.text("ops", "go").payload(),
+            List.of(),
+            List.of(),
+            true,
+            Duration.ofHours(1));
+    assertThat(KeptWords.asides(message)).singleElement().asString().contains("may be older");
+    assertThat(KeptWords.body(message)).contains("may be older");
   }
 
   private static KeptMessage order(boolean proved) {

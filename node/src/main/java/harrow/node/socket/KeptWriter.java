@@ -108,6 +108,9 @@ final class KeptWriter {
     json.writeBooleanField("late", message.late());
     json.writeNumberField("received_ms", message.receivedUs() / MS);
     cursor(json, message.cursor());
+    if (message.unordered()) {
+      json.writeBooleanField("unordered", true);
+    }
     if (!message.conflicts().isEmpty()) {
       strings(json, "conflicts", message.conflicts().stream().map(MessageId::text).toList());
     }

@@ -10,9 +10,11 @@ import harrow.node.store.Camp.Node;
 import harrow.protocol.api.Payload;
 import harrow.protocol.api.Priority;
 import harrow.protocol.kept.Body;
+import harrow.protocol.kept.Lineage;
+import harrow.protocol.kept.LivePost;
 import harrow.protocol.kept.MessageId;
+import harrow.protocol.kept.Post;
 import harrow.protocol.store.PostReader;
-import harrow.testing.OpenBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
@@ -20,7 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** What a node sends alone, from a disk that has lost its earlier messages (H1, H6). */
+/** What a node sends alone, from a disk that has lost its earlier messages (H1, H6, H13). */
 class EmptiedAuthorTest extends KeptCamp {
   @Test
   void aBriefReplacementFromAnEmptiedDiskStands() throws IOException {
@@ -74,30 +76,158 @@ class EmptiedAuthorTest extends KeptCamp {
         .allSatisfy(words -> assertThat(words).doesNotContain("go").contains("first", "second"));
   }
 
+  /** Its disk is the same as a backup from before another disk sent "go", under a right clock. */
   @Test
-  @OpenBug(id = "B1410", failsWith = "after its replacement")
-  void aBriefReplacementStandsThroughASlowClockAndAReboot() throws IOException {
-    sendAloneUnderASlowClockAndReboot(3);
-    assertThat(List.of(held(ana), held(bo), told(cy)))
-        .as("after its replacement")
-        .allSatisfy(words -> assertThat(words).doesNotContain("go"));
+  void aBriefReplacementThatNobodyCanOrderLeavesAConflict() throws IOException {
+    MessageId cancel = sendAloneUnderASlowClockAndReboot(3);
+    camp.runFor(60 * SECOND);
+    for (Node node : List.of(ana, bo, cy)) {
+      assertThat(message(node, "go").conflicts()).containsExactly(cancel);
+    }
+
+    send(ana, "wait", HOUR_S, "order");
+    camp.settle();
+    assertThat(held(bo)).doesNotContain("go");
+    assertThat(message(bo, "wait").conflicts()).isEmpty();
   }
 
   @Test
-  @OpenBug(id = "B1411", failsWith = "the author's order")
-  void anEmptiedDiskKeepsItsOrderThroughASlowClockAndAReboot() throws IOException {
-    sendAloneUnderASlowClockAndReboot(HOUR_S);
-    assertThat(List.of(held(ana), held(bo), told(cy)))
-        .as("the author's order")
-        .allSatisfy(words -> assertThat(words).containsSubsequence("first", "second"));
+  void aConflictOutlastsItsRivalWhereTheAuthorNeverMeetsTheLostOne() throws IOException {
+    deliver(ana, send(ana, "go", HOUR_S, "order"), bo);
+    empty(ana, -600 * SECOND);
+    MessageId cancel = send(ana, "cancel", 600, "order").id("ana");
+    camp.link(ana, cy);
+    camp.settle();
+    ana.kill();
+    camp.link(bo, cy);
+    camp.settle();
+    skip(700);
+    for (Node node : List.of(bo, cy)) {
+      assertThat(held(node)).containsExactly("go");
+      assertThat(message(node, "go").conflicts()).containsExactly(cancel);
+    }
   }
 
-  private void sendAloneUnderASlowClockAndReboot(int keepS) throws IOException {
+  @Test
+  void aConflictIsToldWhereTheRivalIsForOtherDevices() throws IOException {
+    deliver(ana, send(ana, "go", HOUR_S, "order"), bo);
+    empty(ana, SECOND);
+    meet(List.of(ana), List.of());
+    MessageId cancel = send(ana, "cancel", HOUR_S, "order").id("ana");
+    ana.reboot();
+    meet(List.of(ana, bo, cy), List.of());
+    camp.link(ana, bo);
+    camp.settle();
+    assertThat(held(bo)).containsExactly("go");
+    assertThat(message(bo, "go").conflicts()).containsExactly(cancel);
+  }
+
+  @Test
+  void whatIsToldAfterALaterMessageOfAnEmptiedDiskIsMarked() throws IOException {
+    var _ = sendAloneUnderASlowClockAndReboot(HOUR_S);
+    List.of(ana, bo, cy).forEach(node -> assertMarksAllThatIsOutOfOrder(node));
+
+    camp.runFor(10 * SECOND);
+    send(ana, "third");
+    camp.settle();
+    for (Node node : List.of(ana, bo, cy)) {
+      assertThat(message(node, "third").unordered()).as("once it has caught up").isFalse();
+    }
+  }
+
+  @Test
+  void soIsWhatACarrierBringsAfterTheLaterOnesHaveExpired() throws IOException {
+    deliver(ana, send(ana, "go"), bo);
+    deliver(ana, send(ana, "first"), bo);
+    empty(ana, -600 * SECOND);
+    send(ana, "cancel", 60, "");
+    camp.link(ana, cy);
+    camp.settle();
+    assertThat(told(cy)).containsExactly("cancel");
+    ana.kill();
+    skip(100);
+    camp.link(bo, cy);
+    camp.settle();
+    assertThat(told(cy)).endsWith("go", "first");
+    cy.reboot();
+    assertThat(List.of(message(cy, "go"), message(cy, "first")))
+        .allMatch(PostReader.Message::unordered);
+  }
+
+  @Test
+  void aSoundDiskIsNotMarkedAlthoughItsLastMessageHasExpired() {
+    camp.link(ana, bo);
+    send(ana, "brief", 30, "");
+    camp.settle();
+    assertThat(told(bo)).containsExactly("brief");
+    skip(60);
+    ana.reboot();
+    meet(List.of(ana, bo, cy), List.of());
+    send(ana, "next");
+    camp.link(ana, bo, cy);
+    camp.settle();
+    assertThat(message(bo, "next").unordered()).isFalse();
+  }
+
+  @Test
+  void aReplacementNamesAMessageOfFormat3() throws IOException {
+    MessageId old = loseOneOfFormat3();
+    camp.link(ana, bo);
+    camp.settle();
+    assertThat(send(ana, "new", HOUR_S, "order").post().lineage().replaces())
+        .containsExactly(new Lineage.Ref(old.nonce(), old.seq()));
+  }
+
+  @Test
+  void oneOfFormat3FallsAlsoWhereItsReplacementIsForOtherDevices() throws IOException {
+    var _ = loseOneOfFormat3();
+    meet(List.of(ana), List.of());
+    send(ana, "new", HOUR_S, "order");
+    ana.reboot();
+    meet(List.of(ana, bo, cy), List.of());
+    camp.link(ana, bo);
+    camp.settle();
+    assertThat(held(bo)).isEmpty();
+  }
+
+  private MessageId loseOneOfFormat3() throws IOException {
+    LivePost live = send(ana, "old", HOUR_S, "order");
+    Post post = live.post();
+    Post earlier =
+        new Post(1, post.timeUs(), 0, post.sentUs(), post.body(), null, post.link(), null, true)
+            .signedBy(ana.identity, live.header().id(Camp.GROUP, ana.identity.credential()));
+    deliver(ana, new LivePost(live.header(), earlier, live.recipients()), bo);
+    assertThat(held(bo)).containsExactly("old");
+    camp.runFor(SECOND);
+    empty(ana, SECOND);
+    return live.id("ana");
+  }
+
+  private static void assertMarksAllThatIsOutOfOrder(Node node) {
+    List<String> sent = List.of("go", "first", "cancel", "second");
+    List<String> told = told(node).stream().filter(sent::contains).toList();
+    assertThat(told).containsExactlyInAnyOrderElementsOf(sent);
+    int latest = 0;
+    for (String text : told) {
+      latest = Math.max(latest, sent.indexOf(text));
+      if (sent.indexOf(text) < latest) {
+        assertThat(message(node, text).unordered()).as("%s in %s", text, told).isTrue();
+      }
+    }
+  }
+
+  private static PostReader.Message message(Node node, String text) {
+    PostReader.Page<?> page = after(node, null);
+    assertThat(words(page)).contains(text);
+    return (PostReader.Message) page.entries().get(words(page).indexOf(text));
+  }
+
+  private MessageId sendAloneUnderASlowClockAndReboot(int keepS) throws IOException {
     deliver(ana, send(ana, "go", HOUR_S, "order"), bo);
     deliver(ana, send(ana, "first"), bo);
     camp.runFor(SECOND);
     empty(ana, -600 * SECOND);
-    send(ana, "cancel", keepS, "order");
+    MessageId cancel = send(ana, "cancel", keepS, "order").id("ana");
     send(ana, "second");
     camp.settle();
     ana.reboot();
@@ -106,6 +236,7 @@ class EmptiedAuthorTest extends KeptCamp {
     camp.settle();
     assertThat(List.of(held(ana), held(bo), told(cy)))
         .allSatisfy(words -> assertThat(words).contains("first", "second"));
+    return cancel;
   }
 
   private MessageId sendUnderAnOldTombstone() throws IOException {

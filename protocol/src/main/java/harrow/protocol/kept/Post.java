@@ -118,6 +118,11 @@ public record Post(
             .anyMatch(ref -> ref.nonce() == itsNonce && ref.seq() >= other.seq);
   }
 
+  /** The time of the last message of its author that its disk knew of, or 0. */
+  public long lastKnownUs() {
+    return lineage != null && lineage.lastUs() instanceof Long lastUs ? lastUs : previousUs;
+  }
+
   public boolean isSigned() {
     return signature.length > 0;
   }

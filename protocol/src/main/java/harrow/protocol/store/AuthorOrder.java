@@ -73,6 +73,7 @@ final class AuthorOrder {
   private final Omissions omissions;
   private final FarHolders farHolders;
   final Overtaken overtaken;
+  private final Forks forks;
 
   /** The time of each author's latest message that has been let through. */
   private final Map<String, Long> releasedUs = new HashMap<>();
@@ -109,6 +110,7 @@ final class AuthorOrder {
     this.farHolders = farHolders;
     rows = records.shelf.posts();
     overtaken = new Overtaken(records.shelf);
+    forks = new Forks(records, feeds, overtaken);
     feeds.all().forEach(feed -> releasedUs.merge(feed.author.name(), feed.releasedUs, Math::max));
     for (long key : rows.feedsWithWaiting()) {
       if (feeds.find(key) instanceof Feed feed) {
@@ -128,7 +130,7 @@ final class AuthorOrder {
   }
 
   /** Gives a new message its arrival, or has it wait. */
-  long admit(Feed feed, Post post, boolean late, boolean unread) {
+  long admit(Feed feed, Post post, boolean late, long freshUntilUs) {
     String author = feed.author.name();
     if (waits.containsKey(author) || feed.inFlight.contains(post.seq()) || !follows(feed, post)) {
       Wait wait = await(author, late || post.seq() == 1 ? 0 : FIRST_GAP_US);
@@ -138,7 +140,8 @@ final class AuthorOrder {
       }
       return PostStorage.WAITING;
     }
-    return release(feed, post, unread);
+    forks.onTurn(feed, post, late, freshUntilUs, releasedUs(author));
+    return release(feed, post, true);
   }
 
   /** Whether all earlier messages of its author have been let through, or are out of reach. */
@@ -423,6 +426,12 @@ final class AuthorOrder {
 
   private void letThrough(HeldPost held) {
     PostStorage.Row row = held.row();
+    forks.onTurn(
+        held.feed(),
+        held.post(),
+        held.late(),
+        Freshness.load(held.freshness(), records.shelf),
+        releasedUs(held.feed().author.name()));
     rows.place(row.feed(), row.seq(), release(held.feed(), held.post(), row.unread()));
     if (row.dueUs() < records.nowUs() + READING_US / 50) {
       long leftUs = held.leftUs(records.nowUs());

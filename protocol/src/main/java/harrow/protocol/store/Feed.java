@@ -114,6 +114,9 @@ final class Feed {
    */
   boolean mayFollowLost;
 
+  /** The messages whose place in their author's order is in doubt. See {@link Forks}. */
+  Spans unordered = new Spans();
+
   /** The arrival of the last gap for a file that expired before it was whole. */
   long lostFileArrival;
 
@@ -277,6 +280,7 @@ final class Feed {
     replaced.write(out);
     gone.write(out);
     gaps.write(out, epochUs);
+    unordered.write(out);
     return out.toBytes();
   }
 
@@ -334,6 +338,7 @@ final class Feed {
     } else {
       feed.gaps.readFormat3(feed);
     }
+    feed.unordered = in.remaining() > 0 ? Spans.readAll(in) : feed.unordered;
     return feed;
   }
 }

@@ -9,6 +9,7 @@ import harrow.protocol.kept.Lineage;
 import harrow.protocol.kept.Lineage.Ref;
 import harrow.protocol.kept.MessageId;
 import harrow.protocol.kept.Post;
+import harrow.protocol.wire.MalformedException;
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
 import java.util.ArrayList;
@@ -21,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which of an author's kept messages with one key stand (H1). One falls only to a message
- * or a tombstone that names it, so no clock decides, and two that are unrelated both stand.
+ * or a tombstone that names it, so no clock decides, and two that are unrelated both stand. The
+ * conflict lasts for as long as either does, even where the other is not held.
  *
  * <p>A tombstone has the form of a claim without a claimant, so that it is carried and never shown.
  */
@@ -75,15 +77,51 @@ final class Keys {
     return held;
   }
 
-  /** The others with its key that stand beside it. */
+  /** The others with its key that may be later than it, whether or not they are held here. */
   List<MessageId> conflictsOf(Feed feed, Post post) {
-    return of(feed, post).isEmpty()
-        ? List.of()
-        : held(feed.author.name(), post.body().key()).stream()
-            .filter(other -> !other.feed().equals(feed) && other.leftUs(records.nowUs()) > 0)
-            .filter(other -> !isBuried(other.feed(), other.post()))
-            .map(other -> other.feed().idOf(other.post().seq()))
-            .toList();
+    if (of(feed, post).isEmpty()) {
+      return List.of();
+    }
+    String author = feed.author.name();
+    List<Ref> rivals = new ArrayList<>();
+    heldBeside(feed, post).forEach(other -> rivals.add(refOf(other.feed(), other.post())));
+    String scope = rivalScope(feed, post);
+    if (records.shelf.note(NoteKinds.EXPIRED_RIVAL, idOf(author, scope, post.body().key()))
+        instanceof byte[] note) {
+      rivals.add(Ref.read(new Reader(note)));
+    }
+    if (tombstone(feed.author, nameOf(author, scope, post.body().key())) instanceof Held word) {
+      try {
+        rivals.add(Ref.read(new Reader(word.record().content().draft().payload().bytes())));
+      } catch (MalformedException _) {
+        // Only a stolen author signs such a thing, and it must not stop the group's readers.
+      }
+    }
+    return rivals.stream()
+        .distinct()
+        .filter(ref -> !isBuried(feed.author, ref, post.body().key()))
+        .map(ref -> ref.of(author))
+        .toList();
+  }
+
+  private List<HeldPost> heldBeside(Feed feed, Post post) {
+    return held(feed.author.name(), post.body().key()).stream()
+        .filter(other -> !other.feed().equals(feed) && !isBuried(other.feed(), other.post()))
+        .toList();
+  }
+
+  private static String rivalScope(Feed feed, Post post) {
+    return "rival " + feed.header.nonce() + "." + post.seq();
+  }
+
+  private static Ref refOf(Feed feed, Post post) {
+    return new Ref(feed.header.nonce(), post.seq());
+  }
+
+  private static byte[] encode(Ref ref) {
+    Writer out = new Writer(16);
+    ref.write(out);
+    return out.toBytes();
   }
 
   /**
@@ -94,6 +132,7 @@ final class Keys {
     Map<Long, Ref> names = new LinkedHashMap<>();
     List<HeldPost> held = held(feed.author.name(), key);
     for (HeldPost each : held) {
+      names.merge(each.feed().header.nonce(), refOf(each.feed(), each.post()), Keys::later);
       namesOf(each.feed(), each.post()).forEach(ref -> names.merge(ref.nonce(), ref, Keys::later));
       if (each.row().dueUs() > untilUs) {
         bury(each.feed(), each.post(), each.row().dueUs());
@@ -126,38 +165,69 @@ final class Keys {
   /** The message itself, and those that it has replaced. */
   private static List<Ref> namesOf(Feed feed, Post post) {
     return post.lineage() instanceof Lineage lineage
-        ? Stream.concat(
-                Stream.of(new Ref(feed.header.nonce(), post.seq())), lineage.replaces().stream())
-            .toList()
+        ? Stream.concat(Stream.of(refOf(feed, post)), lineage.replaces().stream()).toList()
         : List.of();
   }
 
   /**
    * This node has fetched a message of its own, which lasts until then. What it has sent in this
-   * very run is later than anything that its disk had lost, and it says so by a tombstone.
+   * very run is later than anything that its disk had lost, and it says so by a tombstone. Of what
+   * it had sent before, it says that it is a rival, since the lost one's holders may never get
+   * that: it may have expired, or be for other devices.
    */
   void onFetchedOwn(Feed feed, Post lost, long untilUs) {
     String key = lost.body().key();
-    boolean isReplaced =
-        expired(key) instanceof Expired last
-            && ((feeds.find(last.feed) instanceof Feed its && its.isOfThisRun && !feed.isOfThisRun)
-                || last.names.stream()
-                    .anyMatch(
-                        ref -> ref.nonce() == feed.header.nonce() && ref.seq() >= lost.seq()));
-    for (HeldPost held : held(feed.author.name(), key)) {
-      isReplaced |=
-          replaces(held.feed(), held.post(), feed, lost)
-              ? held.row().dueUs() < untilUs
-              : held.feed().isOfThisRun
-                  && (!feed.isOfThisRun || held.post().timeUs() > lost.timeUs());
+    boolean isReplaced = false;
+    Ref rival = null;
+    if (expired(key) instanceof Expired last) {
+      isReplaced =
+          (feeds.find(last.feed) instanceof Feed its && its.isOfThisRun && !feed.isOfThisRun)
+              || covers(last.names, refOf(feed, lost));
+      if (!last.names.isEmpty() && !covers(namesOf(feed, lost), last.names.getFirst())) {
+        rival = last.names.getFirst();
+      }
     }
-    if (isReplaced && !isBuried(feed, lost)) {
+    for (HeldPost held : held(feed.author.name(), key)) {
+      Feed its = held.feed();
+      if (replaces(its, held.post(), feed, lost)) {
+        isReplaced |=
+            held.row().dueUs() < untilUs
+                || !its.header.recipients().equals(feed.header.recipients());
+      } else if (its.isOfThisRun && (!feed.isOfThisRun || held.post().timeUs() > lost.timeUs())) {
+        isReplaced = true;
+      } else if (!replaces(feed, lost, its, held.post()) && !isBuried(its, held.post())) {
+        rival = refOf(its, held.post());
+      }
+    }
+    if (isBuried(feed, lost)) {
+      return;
+    }
+    if (isReplaced) {
       bury(feed, lost, untilUs);
+    } else if (rival != null) {
+      sign(nameOf(feed.author.name(), rivalScope(feed, lost), key), 1, encode(rival), untilUs);
+    }
+  }
+
+  private static boolean covers(List<Ref> names, Ref other) {
+    return names.stream().anyMatch(ref -> ref.nonce() == other.nonce() && ref.seq() >= other.seq());
+  }
+
+  /** The others with that message's key stay in conflict with it, although it has expired. */
+  void onExpired(Feed feed, Post post) {
+    if (isBuried(feed, post)) {
+      return;
+    }
+    for (HeldPost other : heldBeside(feed, post)) {
+      records.shelf.putNote(
+          NoteKinds.EXPIRED_RIVAL,
+          idOf(feed.author.name(), rivalScope(other.feed(), other.post()), post.body().key()),
+          encode(refOf(feed, post)));
     }
   }
 
   /** Notes this node's own message, which its next with that key must name. */
-  void onExpired(Feed feed, Post post) {
+  void onOwnExpired(Feed feed, Post post) {
     Writer out = new Writer(64).id(post.timeUs()).id(feed.key());
     namesOf(feed, post).forEach(ref -> ref.write(out));
     records.shelf.putNote(
@@ -179,9 +249,11 @@ final class Keys {
   }
 
   void forgetOldest() {
-    records.shelf.notes(NoteKinds.EXPIRED_KEY).reversed().stream()
-        .skip(MAX_EXPIRED)
-        .forEach(id -> records.shelf.removeNote(NoteKinds.EXPIRED_KEY, id));
+    for (int kind : List.of(NoteKinds.EXPIRED_KEY, NoteKinds.EXPIRED_RIVAL)) {
+      records.shelf.notes(kind).reversed().stream()
+          .skip(MAX_EXPIRED)
+          .forEach(id -> records.shelf.removeNote(kind, id));
+    }
   }
 
   /** Whether a tombstone shows that it has been replaced. */
@@ -191,11 +263,14 @@ final class Keys {
       return false;
     }
     if (post.lineage() != null) {
-      String name = nameOf(feed.author.name(), "feed " + feed.header.nonce(), key);
-      return buries(name, feed.author, post.seq());
+      return isBuried(feed.author, refOf(feed, post), key);
     }
     return namesOfFormat3(feed.author, key)
         .anyMatch(name -> buries(name, feed.author, post.timeUs()));
+  }
+
+  private boolean isBuried(Credential author, Ref ref, String key) {
+    return buries(nameOf(author.name(), "feed " + ref.nonce(), key), author, ref.seq());
   }
 
   private boolean buries(String name, Credential author, long place) {
@@ -219,6 +294,10 @@ final class Keys {
   }
 
   private void sign(String name, long place, long untilUs) {
+    sign(name, place, new byte[0], untilUs);
+  }
+
+  private void sign(String name, long place, byte[] payload, long untilUs) {
     Held last = tombstone(records.self(), name);
     if (last != null && last.record().stamp().timeUs() >= place) {
       return;
@@ -227,7 +306,7 @@ final class Keys {
     Draft draft =
         new Draft(
             name,
-            new Payload(new byte[0], false),
+            new Payload(payload, false),
             false,
             Math.max(0, Math.ceilDiv(endUs - records.nowUs(), SECOND)));
     hasNews |= records.merge(records.sign(new Content(RecordKind.CLAIM, place, draft, "", 0)));

@@ -18,6 +18,8 @@ public final class NoteKinds {
   static final int FORMAT_3_OVERWRITTEN = 14;
   static final int FORMAT_3_OWN_VALUE = 15;
   static final int EXPIRED_KEY = 16;
+  static final int EXPIRED_RIVAL = 50;
+  static final int FORKS = 51;
   static final int SUCCESSOR = 17;
   // 18 was used until format 3.
   static final int LOSS = 19;

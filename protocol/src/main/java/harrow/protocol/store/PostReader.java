@@ -41,6 +41,7 @@ public final class PostReader {
    * @param proved false if its author has been revoked, since a thief may have signed it
    * @param leftUs the most time that it can have left, while {@code freshUs} is the least
    * @param conflicts the others with its author and key, none of which is known to be the later
+   * @param unordered whether it may be older than one of its author's with an earlier arrival
    */
   public record Message(
       MessageId id,
@@ -51,6 +52,7 @@ public final class PostReader {
       long leftUs,
       long freshUs,
       List<MessageId> conflicts,
+      boolean unordered,
       @Nullable Cursor cursor)
       implements Entry {
     @Override
@@ -275,6 +277,7 @@ public final class PostReader {
                 held.leftUs(posts.records.nowUs()),
                 held.freshUs(posts.records),
                 posts.keys.conflictsOf(feed, held.post()),
+                feed.unordered.contains(row.seq()),
                 cursorAt == null ? null : cursorAt.apply(row.arrival())));
         roomBytes -= entries.getLast().weight();
       }

@@ -315,8 +315,6 @@ public final class PostWriter {
         body.key().isEmpty()
             ? List.of()
             : posts.keys.replace(feed, body.key(), posts.records.nowUs() + leftUs);
-    Lineage lineage =
-        previous == null && body.key().isEmpty() ? null : new Lineage(previous, replaced);
     long timeUs = Math.max(Math.max(sentUs, feed.header.baseUs()), latestUs + 1);
     if (!feed.isFile()) {
       // The group's clock is common to all authors, and past whatever this disk has lost (H6).
@@ -324,6 +322,11 @@ public final class PostWriter {
       previousUs = !hasSent && footing.get() == Footing.CATCHING_UP ? timeUs : previousUs;
       hasSent = true;
     }
+    Long lastUs = latestUs == previousUs ? null : latestUs;
+    Lineage lineage =
+        previous == null && body.key().isEmpty() && lastUs == null
+            ? null
+            : new Lineage(previous, replaced, lastUs);
     Post post =
         new Post(++to.lastSeq, timeUs, previousUs, sentUs, body, lineage, to.link, new byte[0])
             .signedBy(me.get(), feed.id);

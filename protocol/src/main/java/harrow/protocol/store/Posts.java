@@ -183,7 +183,8 @@ final class Posts {
     if (!key.isEmpty() && !takesKey(feed, post, records.nowUs() + leftUs)) {
       return;
     }
-    long arrival = feed.isFile() ? PostStorage.UNLISTED : order.admit(feed, post, late, true);
+    long arrival =
+        feed.isFile() ? PostStorage.UNLISTED : order.admit(feed, post, late, freshUntilUs);
     byte[] freshness =
         Freshness.save(feed.isFile() ? Freshness.UNKNOWN : freshUntilUs, records.shelf);
     byte[] bytes = HeldPost.encode(feed, post, context.storage().wallUs(), late, freshness);
@@ -371,8 +372,11 @@ final class Posts {
   }
 
   private void afterExpiry(Feed feed, Post post) {
-    if (isOwn(feed) && !Keys.of(feed, post).isEmpty()) {
+    if (!Keys.of(feed, post).isEmpty()) {
       keys.onExpired(feed, post);
+      if (isOwn(feed)) {
+        keys.onOwnExpired(feed, post);
+      }
     }
     if (post.body().file() instanceof Attachment file
         && file.parts() > (feeds.find(file.feed()) instanceof Feed parts ? parts.had.size() : 0)) {

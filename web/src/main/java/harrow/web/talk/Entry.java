@@ -47,6 +47,9 @@ final class Entry implements Item {
       line.fields.put("lateFrom", message.sent().toEpochMilli());
     }
     message.key().ifPresent(subject -> line.fields.put("subject", subject));
+    if (message.unordered()) {
+      line.fields.put("unordered", true);
+    }
     if (!message.conflicts().isEmpty()) {
       line.fields.put("inConflict", true);
     }

@@ -38,7 +38,8 @@ export function lineRow(line, typed, model, outbox) {
         el("span", "", `${line.proved ? "vouched for by" : "said to be at"} ${line.device}`),
       !line.proved && el("span", "tag warn", "unproved"),
       line.urgent && el("span", "tag bad", "URGENT"),
-      line.lateFrom !== undefined && el("span", "tag warn", "LATE"),
+      line.unordered && el("p", "caution warn", "It may be older than its sender's lines above."),
+    line.lateFrom !== undefined && el("span", "tag warn", "LATE"),
       el("time", "", when(line.at)),
     ),
     attachment(line),
@@ -48,6 +49,7 @@ export function lineRow(line, typed, model, outbox) {
     line.inConflict &&
       !line.replaced &&
       el("p", "caution warn", "Another line says otherwise, and either may be the later."),
+    line.unordered && el("p", "caution warn", "It may be older than its sender's lines above."),
     line.lateFrom !== undefined && el("p", "caution warn", lateness(line.lateFrom)),
     line.forged && el("p", "caution bad", `Forgery: ${line.device} did not send this.`),
     !line.proved &&

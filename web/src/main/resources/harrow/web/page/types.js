@@ -43,7 +43,8 @@
  * @property {boolean} [fromLog] Whether the node held it before the server joined its group.
  * @property {string} [subject] The key under which it replaces its device's earlier line.
  * @property {boolean} [mayHaveExpired] Its node cannot show that it has any time left.
- * @property {boolean} [inConflict] Another with its subject stands beside it.
+ * @property {boolean} [inConflict] Another with its subject may be the later.
+ * @property {boolean} [unordered] It may be older than its device's lines that came before it.
  * @property {boolean} [replaced] Added by the page.
  * @property {string} [notKept] Why the node would not keep a line that was typed here.
  * @property {number} [lateFrom] When it was sent, by its author's clock, if it came after its view.
