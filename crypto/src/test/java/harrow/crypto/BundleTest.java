@@ -40,11 +40,17 @@ class BundleTest {
   @Test
   void itHoldsEveryGenerationThatIsNotRevoked() {
     List<Credential> ana = List.of(issue("ana", "ops"), ca.signAgain("ana", List.of("ops")));
+    issue("ben", "ops");
+    ca.revoke("ben");
+    // An earlier version gave a revoked name to a new key.
+    PublicKeys next = DeviceKey.create(Entropy.system()).publicKeys();
+    Credential replacement = ca.signAt(Credential.BLOCK, "ben", next, List.of("ops"));
     issue("cy", "ops");
     ca.revoke("cy");
 
     Bundle peers = ca.peersFor(List.of("ops"));
     assertThat(peers.issuedTo("ana")).isEqualTo(ana);
+    assertThat(peers.issuedTo("ben")).containsExactly(replacement);
     assertThat(peers.issuedTo("cy")).isEmpty();
   }
 

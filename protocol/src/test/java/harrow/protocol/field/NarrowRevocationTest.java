@@ -8,7 +8,7 @@ import harrow.crypto.EarlierAuthority;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** A deputy cannot void what the authority has issued since, and only a node can tell it so. */
+/** An earlier version's revocation misses what was issued since, and only a node can say so. */
 class NarrowRevocationTest {
   @Test
   void aNodeThatHasRestartedStillNamesTheCredentialThatItSpares() {

@@ -116,10 +116,14 @@ class EarlierCredentialTest {
     assertIsLetInAtOnce(mesh.start(issuedAgain(grant), "").join(GROUP));
   }
 
-  @Test
-  void norALaterGenerationWithFewer() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norALaterGenerationWithFewer(boolean inALaterBlock) {
     begin(5000, GROUP);
     eve.freeze(true);
+    if (inALaterBlock) {
+      var _ = mesh.ca.appoint(List.of("eve"), List.of(GROUP), mesh.entropy);
+    }
 
     assertIsLetInAtOnce(mesh.start(issuedAgain(GROUP), "").join(GROUP));
   }
