@@ -39,8 +39,18 @@ final class UnprovedAddresses {
   }
 
   void refused(long nowUs, Address address, Reach why) {
+    if (why == Reach.ONE_WAY && refusesUs(nowUs, address)) {
+      // It does hear us. It repeats its own dial because it will not take our answer.
+      return;
+    }
     ClearDial dial = byAddress.get(address) instanceof Heard last ? last.dial : ClearDial.NONE;
     note(address, new Heard(why, nowUs + MEMORY_US, nowUs, dial));
+  }
+
+  private boolean refusesUs(long nowUs, Address address) {
+    return byAddress.get(address) instanceof Heard last
+        && nowUs < last.untilUs
+        && (last.reach == Reach.REFUSES_US || last.reach == Reach.NAME_TAKEN);
   }
 
   void shown(Address address, ClearDial dial) {
