@@ -166,6 +166,9 @@ class ClaimsTest {
     }
     first.start();
     assertThat(mayFire("first", "second")).as("once rolled back").isFalse();
+    first.put("k", "v");
+    first.reboot();
+    assertThat(mayFire("first", "second")).as("at the next start").isFalse();
 
     camp.link(first, second);
     assertThat(mayFire("first", "second")).isTrue();
