@@ -69,7 +69,8 @@ sealed interface Fact {
   /** It is {@code first} if the node's membership begins with it. */
   record View(String id, Set<String> devices, boolean first) implements Fact {}
 
-  record Told(Reader reader, String label, String id, boolean live) implements Fact {}
+  record Told(Reader reader, String label, String id, boolean live, boolean unordered)
+      implements Fact {}
 
   record Gap(Reader reader, List<String> authors, GapReason reason) implements Fact {}
 

@@ -13,7 +13,7 @@ record Finding(Rule rule, String detail) {
     OUT_OF_ORDER,
     SILENT_SKIP,
     FALSE_GAP,
-    /** A false gap of the kind that B994 causes. */
+    /** A needless gap after reboots, as in the limit B994. */
     UNDATED_GAP,
     FALSE_RECEIPT,
     VANISHED,

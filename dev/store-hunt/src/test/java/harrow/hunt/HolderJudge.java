@@ -49,6 +49,10 @@ record HolderJudge(History history, Messages messages, List<Finding> findings) {
           .anyMatch(
               it -> it.wasWith(device, listing, listing) && !isConflict(message, it, listing))) {
         findings.add(NOT_REPLACED.of("%s still holds %s", device, message));
+      } else if (!listing.fact().inConflict().contains(message.label())
+          && !history.isVoid(message.asked)
+          && message.replacements().stream().anyMatch(it -> couldBeToldOf(message, it, device))) {
+        findings.add(NOT_REPLACED.of("%s holds %s with no conflict", device, message));
       }
       if (message.asked.fact().file()
           && message.isOwedTo(device)
@@ -65,10 +69,23 @@ record HolderJudge(History history, Messages messages, List<Finding> findings) {
     }
   }
 
-  /** Both stand, and are marked so, if their author had lost the earlier when it sent the later. */
+  /**
+   * Both stand, and are marked so, if their author had lost the earlier when it sent the later, and
+   * has been restarted since or cannot meet it.
+   */
   private boolean isConflict(Message earlier, Message later, Entry<Fact.Listed> listing) {
     return !history.lasts(earlier.asked, later.saved == null ? listing : later.saved)
+        && !(history.isSameRun(later.asked, listing)
+            && history.inService().contains(later.author()))
         && listing.fact().inConflict().contains(earlier.label());
+  }
+
+  /** An author that meets a lost message speaks for a replacement that its holders never get. */
+  private boolean couldBeToldOf(Message lost, Message later, String device) {
+    return later.saved != null
+        && !history.lasts(lost.asked, later.asked)
+        && history.lasts(later.asked, history.end())
+        && history.inService().containsAll(List.of(later.author(), device));
   }
 
   private boolean hasFile(String device, Message message) {

@@ -298,6 +298,66 @@ class JudgeTest {
   }
 
   @Test
+  void andARestartAfterThem() {
+    keep("m1", LONG_S, "key");
+    machine("ana", Change.DATA_LOST, Change.STARTED);
+    keep("m2", LONG_S, "key");
+    at("bo", told(CONSUMER, "m2"), told(FOLLOWER, "m2"));
+    at("bo", new Fact.Listed(nowUs, Set.of("m1", "m2"), Set.of("m1", "m2")));
+    expect(Rule.NOT_REPLACED);
+  }
+
+  @Test
+  void itIsToldAlthoughTheLaterHasExpired() {
+    keep("m1", LONG_S, "key");
+    machine("ana", Change.DATA_LOST, Change.STARTED);
+    keep("m2", 5, "key");
+    machine("ana", Change.KILLED, Change.STARTED);
+    pass(6);
+    at("bo", new Fact.Gap(CONSUMER, List.of("ana"), GapReason.EXPIRED));
+    at("bo", new Fact.Gap(FOLLOWER, List.of("ana"), GapReason.EXPIRED), listed("m1"));
+    expect(Rule.NOT_REPLACED);
+    at("bo", new Fact.Listed(nowUs, Set.of("m1"), Set.of("m1")));
+    expect();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatItsAuthorHadLostComesLateOnlyWithAMark(boolean isMarked) {
+    keep("m1", LONG_S, "");
+    machine("ana", Change.DATA_LOST, Change.STARTED);
+    deliver("m2");
+    at("bo", told(CONSUMER, "m1"), new Fact.Told(FOLLOWER, "m1", "m1", false, isMarked));
+    at("bo", listed("m1", "m2"));
+    at("ana", listed("m1", "m2"));
+    expect(isMarked ? new Rule[0] : new Rule[] {Rule.SILENT_SKIP});
+  }
+
+  @Test
+  void aGapFromBeforeAMessageExcusesNoSkipOfIt() {
+    at("bo", new Fact.View("alone", Set.of("bo"), false));
+    keep("m0", LONG_S, "");
+    at("bo", new Fact.Gap(FOLLOWER, List.of("ana"), GapReason.OUT_OF_REACH));
+    at("bo", told(CONSUMER, "m0"), told(FOLLOWER, "m0"));
+    overtake();
+    at("bo", listed("m0", "m1", "m2"));
+    at("ana", listed("m0", "m1", "m2"));
+    expect(Rule.SILENT_SKIP);
+  }
+
+  @Test
+  void aListedDeviceIsNotToldThatItMayHaveBelonged() {
+    deliver("m0");
+    keep("m1", 5, "");
+    pass(6);
+    at("bo", new Fact.Gap(CONSUMER, List.of("ana"), GapReason.EXPIRED));
+    at("bo", new Fact.Gap(FOLLOWER, List.of("ana"), GapReason.MAY_HAVE_BELONGED));
+    at("ana", listed("m0"));
+    at("bo", listed("m0"));
+    expect(Rule.FALSE_GAP);
+  }
+
+  @Test
   void aKeyedMessageReplacesTheLast() {
     keep("m1", LONG_S, "key");
     keep("m2", LONG_S, "key");
@@ -520,7 +580,7 @@ class JudgeTest {
   }
 
   private static Fact told(Fact.Reader reader, String label) {
-    return new Fact.Told(reader, label, label, false);
+    return new Fact.Told(reader, label, label, false, false);
   }
 
   private static Fact value(String label, String stamp) {

@@ -4,6 +4,7 @@ import harrow.hunt.Fact.Change;
 import harrow.hunt.History.Entry;
 import harrow.hunt.Messages.Message;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Decides whether one reader's gap may stand for a message that has left its device out. */
@@ -18,7 +19,29 @@ final class Omissions {
   }
 
   boolean explains(Message message, Entry<?> gap) {
-    return mayLeaveOut(message, gap) && isFirstGap(message, gap);
+    return (mayLeaveOut(message, gap) || isOfReplacedDevice(message, gap))
+        && isFirstGap(message, gap);
+  }
+
+  /** A device that has taken over a name gets this gap for what the revoked one was owed. */
+  private boolean isOfReplacedDevice(Message message, Entry<?> gap) {
+    return message.author().equals(gap.device())
+        && history.happened(Change.REVOKED, gap.device(), message.asked, gap);
+  }
+
+  /**
+   * An expired message's date is gone, so only a later one that leaves the device out bounds it.
+   */
+  boolean hasLostItsDate(Message message, List<Message> ofItsAuthor, Entry<?> gap) {
+    return message.mayHaveExpired(gap)
+        && !message.listed.contains(gap.device())
+        && ofItsAuthor.stream()
+            .anyMatch(it ->
+                message.asked.isBefore(it.asked)
+                    && arrivalOf(gap.device()).isBefore(it.asked)
+                    && !it.listed.contains(gap.device())
+                    && history.isSameRun(message.asked, it.asked))
+        && isFirstGap(message, gap);
   }
 
   /** Whether reboots may have hidden that the message is older than the device (B994). */
@@ -43,7 +66,7 @@ final class Omissions {
     return !message.listed.contains(device)
         && !history.happened(Change.VISITS, device, gap)
         && arrivalOf(device).isBefore(message.saved == null ? gap : message.saved)
-        && !couldBeAdded(message, gap);
+        && (message.mayHaveExpired(gap) || !couldBeAdded(message, gap));
   }
 
   private Entry<?> arrivalOf(String device) {

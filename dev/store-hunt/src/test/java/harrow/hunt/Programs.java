@@ -94,7 +94,7 @@ final class Programs {
 
     private void take(MessageId id, Post post, boolean live) {
       String label = labelOf(post.body().payload());
-      note(new Fact.Told(CONSUMER, label, id.text(), live));
+      note(new Fact.Told(CONSUMER, label, id.text(), live, false));
       after(
           WORK_US,
           () -> {
@@ -114,7 +114,7 @@ final class Programs {
       switch (news) {
         case KeptNotice.Told(PostReader.Message it) -> {
           String label = labelOf(it.post().body().payload());
-          note(new Fact.Told(FOLLOWER, label, it.id().text(), !it.late()));
+          note(new Fact.Told(FOLLOWER, label, it.id().text(), !it.late(), it.unordered()));
           followed = it.cursor();
         }
         case KeptNotice.Told(PostReader.Gap gap) -> {

@@ -172,7 +172,10 @@ record ReaderJudge(History history, Messages messages, List<Finding> findings) {
                 && it.fact().authors().contains(message.author()));
   }
 
-  /** A message may be overtaken if no holder was within reach, or its author had lost it. */
+  /**
+   * A message may be overtaken if no holder was within reach, or its author had lost it. The reader
+   * must be told of either.
+   */
   private void judgeOvertaken(Message message, Entry<?> overtaker, Entry<?> told) {
     Entry<Fact.View> view = history.viewAt(told.device(), overtaker);
     boolean wasFollowing =
@@ -187,15 +190,32 @@ record ReaderJudge(History history, Messages messages, List<Finding> findings) {
                 history.isUnharmed(it, overtaker)
                     && heldThroughout(it, message, view, overtaker))) {
       findings.add(OUT_OF_ORDER.of("%s, after %s", told, overtaker));
-    } else if (history.lasts(message.asked, overtaker)
-        && !history.happened(Change.DATA_LOST, told.device(), message.asked, told)
-        && history.all(Fact.Gap.class).stream()
-            .filter(it -> it.device().equals(told.device()) && it.isBefore(overtaker))
-            .noneMatch(it ->
-                it.fact().reader() == Reader.FOLLOWER
-                    && it.fact().authors().contains(message.author()))) {
+    } else if (!history.happened(Change.DATA_LOST, told.device(), message.asked, told)
+        && !hadGap(message, overtaker)
+        && !(isMarked(told) && !history.lasts(message.asked, overtaker))) {
       findings.add(SILENT_SKIP.of("%s, after %s", told, overtaker));
     }
+  }
+
+  private static boolean isMarked(Entry<?> told) {
+    return told.fact() instanceof Fact.Told it && it.unordered();
+  }
+
+  /** Whether the follower had by then had a gap that can stand for that very message. */
+  private boolean hadGap(Message message, Entry<?> overtaker) {
+    return history.all(Fact.Gap.class).stream()
+        .filter(it -> it.device().equals(overtaker.device()))
+        .filter(it -> message.asked.isBefore(it) && it.isBefore(overtaker))
+        .filter(it -> it.fact().reader() == Reader.FOLLOWER)
+        .filter(it -> it.fact().authors().contains(message.author()))
+        .anyMatch(it ->
+            switch (it.fact().reason()) {
+              case OUT_OF_REACH -> true;
+              case MAY_HAVE_BELONGED -> !message.listed.contains(it.device());
+              case REVOKED -> history.isVoid(message.asked);
+              case EXPIRED -> message.mayHaveExpired(it);
+              case DAMAGED, PENDING -> false;
+            });
   }
 
   /** After the other gaps a reader is still owed the message, or word of its end. */
@@ -228,11 +248,12 @@ record ReaderJudge(History history, Messages messages, List<Finding> findings) {
       String author,
       Map<String, Entry<?>> had,
       Omissions omissions) {
-    List<Message> lacking =
+    List<Message> sent =
         messages.all().stream()
             .filter(it -> it.author().equals(author) && it.asked.isBefore(gap))
-            .filter(it -> !isRemembered(had.get(it.label()), gap))
             .toList();
+    List<Message> lacking =
+        sent.stream().filter(it -> !isRemembered(had.get(it.label()), gap)).toList();
     boolean isTrue =
         switch (reason) {
           case EXPIRED -> lacking.stream().anyMatch(it -> it.mayHaveExpired(gap));
@@ -241,8 +262,9 @@ record ReaderJudge(History history, Messages messages, List<Finding> findings) {
           case DAMAGED ->
               !lacking.isEmpty() && history.happened(Change.DATA_LOST, gap.device(), gap);
           case MAY_HAVE_BELONGED ->
-              lacking.stream().anyMatch(it -> it.mayHaveExpired(gap) || it.mayBeLost())
-                  || lacking.stream().anyMatch(it -> omissions.explains(it, gap));
+              lacking.stream()
+                  .anyMatch(
+                      it -> omissions.explains(it, gap) || omissions.hasLostItsDate(it, sent, gap));
           case PENDING -> false;
         };
     if (!isTrue) {
