@@ -220,7 +220,7 @@ The reports of the large runs are in [results/](results).
 - [B813](bugs/B813-liar-confirms-a-leave.md): a lying member can have a leave confirmed
 - [B816](bugs/B816-no-pass-shows-grants.md): a device without a pass shows its groups to a relay
 - [B821](bugs/B821-replacement-born-revoked.md): a name that only another copy has revoked is issued void (no fix exists)
-- [B1600](bugs/B1600-ended-deputy-revokes.md): an ended deputy can revoke a kept device through a node that has not heard
+- [B1600](bugs/B1600-ended-deputy-revokes.md): an ended deputy can revoke a kept device through a node that has not heard (no fix exists)
 - [B840](bugs/B840-default-hold-waited-in-vain.md): under lasting overload, a send waited all its 30 s to be refused
 - [B842](bugs/B842-false-list-released-min-members.md): a false root releases a `min_members` send
 - [B849](bugs/B849-slow-cores-fall-behind.md): large, busy groups fall behind on slow cores

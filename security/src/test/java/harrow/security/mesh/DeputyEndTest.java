@@ -10,7 +10,6 @@ import harrow.crypto.CertificateAuthority.Kept;
 import harrow.crypto.Identity;
 import harrow.crypto.Revocation;
 import harrow.protocol.api.Status;
-import harrow.testing.OpenBug;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -66,20 +65,6 @@ class DeputyEndTest {
     mesh.runFor(5 * SECOND);
     mesh.awaitView(10 * SECOND, List.of(ana, cho, device));
     assertThat(ana.status().revoked()).contains("dan");
-  }
-
-  @Test
-  @OpenBug(id = "B1600", failsWith = "ben is kept")
-  void norThroughANodeThatHasYetToHear() {
-    Host device = startBen();
-    mesh.split(List.of(cho));
-    ana.revoke(kept.end().encode());
-    mesh.runFor(5 * SECOND);
-    cho.revoke(north.revoke("ben").encode());
-    mesh.heal();
-    mesh.runFor(30 * SECOND);
-
-    assertThat(Mesh.shareView(GROUP, List.of(ana, cho, device))).as("ben is kept").isTrue();
   }
 
   @Test
