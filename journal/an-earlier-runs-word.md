@@ -3,12 +3,12 @@
 **The problem.** [Every start may be a restore](every-start-a-restore.md) left three cases in which a node must act although nobody in reach can check its disk. It then acted as if it knew.
 It fired a will that had been discarded (B1492), gave a returning client no gap (B1491), and let a leave give way with only a line in the log (B1490). All three were found by reading.
 
-**The invariant.** Where an answer rests only on what an earlier run left, or failed to leave, the answer itself says so.
+**The invariant.** Where an answer rests only on what an earlier run left, the answer itself says so.
 
 | answer | the two cases that look alike | what it says |
 | --- | --- | --- |
 | An inherited will | A crash while the claim stood, and a snapshot from before a discard that no member in reach has heard of | `presumed`, under the record's signature or the envelope's seal |
-| A join without a position | A new program, and one whose earlier visit the disk has lost | the gap `restart`, if the device has run before |
+| A join without a position | A new program, and one whose earlier visit the disk has lost | nothing, since a first join brings no gap. This is a limit, and the manual promises the gap only with a position. |
 | A leave that meets a higher join after a reboot | An emptied disk, and a snapshot from before that join | `overruled` in every status, until the next request |
 
 No other message has grown. A presumed will without a key takes one more byte.
@@ -22,13 +22,12 @@ No other message has grown. A presumed will without a key takes one more byte.
 | Withdraw the will when the discard arrives | It has been heard by then, and the value that it replaced is gone. |
 | Give every visitor `rejoin` after a restart | It says "you were away", which is false of a new program (B990). |
 | Let members remember visits | A visit that was made alone has no witness. |
-| Give `restart` only to visitors | An emptied disk loses a member's join in the same way. |
+| A gap `restart` for every join without a position, if the device has run before | Built, and it worked on old and emptied disks of real nodes. It was taken out, since it also came at a program's first join on any restarted node. |
 | Name the disk in each registration | It shows that two disks differ, and not which came first. |
 
 ## What it costs
 
-After a restart, a program that says neither `first` nor its position gets a gap at its first join of a group too. The Java library and the commands always say one or the other.
 A member counts for how long it has held a join only within its own run. So a leave is also overruled if the members have been restarted since, although they could keep that time on disk. This was seen on three real nodes.
-MQTT 3.1.1 has no place for the will's mark. A node that has lost `has-run` with its state, or could never write it, takes its start for the first.
+MQTT 3.1.1 has no place for the will's mark.
 
-**Tests.** `UnheardWillTest.onlyAnEarlierRunsWillsArePresumed`, `StoreIT.aWillFiresHoweverItsOwnerEnds`, `GapsTest.aClientThatTheDiskHasLostIsToldOfTheRestart` and `OutlastingTest.aLeaveThatARebootHasLeftUndatedGivesWayAndSaysSo`.
+**Tests.** `UnheardWillTest.onlyAnEarlierRunsWillsArePresumed`, `StoreIT.aWillFiresHoweverItsOwnerEnds`, `GapsTest.aClientThatTheDiskHasLostIsToldOnlyIfItGivesItsPosition` and `OutlastingTest.aLeaveThatARebootHasLeftUndatedGivesWayAndSaysSo`.

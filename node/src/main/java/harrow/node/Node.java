@@ -50,20 +50,13 @@ public final class Node {
    */
   public static void run(Settings settings, boolean abandonsStore, Log log) throws IOException {
     try (Termination termination = Termination.install()) {
-      EarlierRuns earlier = new EarlierRuns(settings.state(), settings.spares());
-      boolean hasRunBefore = earlier.exist();
-      warmUp(hasRunBefore);
-      earlier.addThisOne();
-      run(settings, abandonsStore, hasRunBefore, log, termination);
+      warmUp(new EarlierRuns(settings.state(), settings.spares()));
+      run(settings, abandonsStore, log, termination);
     }
   }
 
   private static void run(
-      Settings settings,
-      boolean abandonsStore,
-      boolean hasRunBefore,
-      Log log,
-      Termination termination)
+      Settings settings, boolean abandonsStore, Log log, Termination termination)
       throws IOException {
     Clock clock = new Clock();
     CompletableFuture<Loop> running = new CompletableFuture<>();
@@ -110,9 +103,6 @@ public final class Node {
                       clock),
               saved -> state.whenSaved(ok -> running.join().submit(_ -> saved.accept(ok))));
       switchboard.useStore(store, settings.identity().authority(), Entropy.system());
-      if (hasRunBefore) {
-        switchboard.onEarlierRun();
-      }
       switchboard.keepChats(settings.keptChats()::secondsFor);
       OwnCredential credential =
           new OwnCredential(
@@ -259,10 +249,11 @@ public final class Node {
   /**
    * It comes before any join, since a cold member slows all its groups. The launcher asks for it.
    */
-  private static void warmUp(boolean hasRunBefore) {
+  private static void warmUp(EarlierRuns earlier) {
     if (Boolean.getBoolean("harrow.drill")) {
       Log lost = new Log(new PrintStream(OutputStream.nullOutputStream(), true, UTF_8));
-      WarmUp.run(hasRunBefore, lost::record, System::nanoTime);
+      WarmUp.run(earlier.exist(), lost::record, System::nanoTime);
+      earlier.addThisOne();
     }
   }
 

@@ -38,25 +38,6 @@ class SocketIT {
   }
 
   @Test
-  void aVisitorWithoutAPositionIsToldOfARestartThatHasEmptiedTheDisk() throws Exception {
-    Device ana = machine.device("ana").start();
-    assertThat(visit(ana)).contains("stable").doesNotContain("\"gap\"");
-    ana.kill();
-    machine.run("", "rm", "-r", ana.state.toString());
-
-    assertThat(visit(ana.start())).containsPattern("\"gap\".*\"reason\":\"restart\"");
-  }
-
-  private String visit(Device device) throws Exception {
-    String requests =
-        """
-        {"op":"join","group":"ops","passing":true}
-        {"op":"send","group":"ops","ref":"1","text":"here"}
-        """;
-    return machine.run(requests, "socat", "-t60", "-", "UNIX-CONNECT:" + device.socket).output();
-  }
-
-  @Test
   void helloListsWhatMayBeAskedAndASendWithAnyOtherFieldGoesToNobody() throws Exception {
     Device ana = machine.device("ana").start();
     Ended hello = machine.run("", "socat", "-t60", "-", "UNIX-CONNECT:" + ana.socket);

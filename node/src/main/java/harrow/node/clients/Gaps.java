@@ -31,10 +31,9 @@ final class Gaps {
 
   /** The gap for a client that had heard the group so far, and now goes on from that number. */
   static Optional<Gap> since(Position heard, Event.View view, long nextSeq) {
-    Gap.Reason reason = heard.equals(Position.FORGOTTEN) ? Gap.Reason.RESTART : Gap.Reason.REJOIN;
     return heard.equals(new Position(view.view(), nextSeq - 1))
         ? Optional.empty()
-        : Optional.of(gap(view, reason, List.of()));
+        : Optional.of(gap(view, Gap.Reason.REJOIN, List.of()));
   }
 
   /** The gap for devices that are away, though the client has had none for their going. */

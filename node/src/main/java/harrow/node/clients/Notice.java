@@ -26,9 +26,7 @@ public sealed interface Notice {
       /** The devices come from a view that this member was not in. */
       MERGE,
       /** The client itself was away. */
-      REJOIN,
-      /** The client gave no position, and the node cannot tell what its earlier runs told it. */
-      RESTART
+      REJOIN
     }
   }
 

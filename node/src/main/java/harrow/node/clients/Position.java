@@ -7,7 +7,4 @@ public record Position(String view, long seq) {
 
   /** Of a client that says neither how far it had heard, nor that it is new to the group. */
   public static final Position UNSAID = new Position("", -1);
-
-  /** Of such a client, if all that the node can say is that an earlier run may have known it. */
-  static final Position FORGOTTEN = new Position("", -2);
 }

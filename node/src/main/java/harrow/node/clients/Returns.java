@@ -4,7 +4,6 @@ import harrow.protocol.api.Protocol;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -12,8 +11,6 @@ import java.util.function.Predicate;
  * Decides whether a client that does not say how far it had heard may be coming back. A node cannot
  * tell one program from another, so it may whenever such a client has been cut off from the group.
  * One that is only passing can be coming back only if it was passing before.
- *
- * <p>The disk can show that an earlier run had such a client, but never that it had none.
  */
 final class Returns {
   /** Far more than a node can be in. After overflow any client may be coming back. */
@@ -28,22 +25,13 @@ final class Returns {
 
   private final Set<Stay> cutOff = new HashSet<>();
   private boolean hasOverflowed;
-  private boolean hasRunBefore;
 
   Returns(Protocol protocol) {
     this.protocol = protocol;
   }
 
-  void onEarlierRun() {
-    hasRunBefore = true;
-  }
-
-  /** What stands in for such a client's position, or nothing if it can have missed nothing. */
-  Optional<Position> positionOf(String group, boolean passing) {
-    if (wasCutOff(new Stay(group, true)) || (!passing && wasCutOff(new Stay(group, false)))) {
-      return Optional.of(Position.UNSAID);
-    }
-    return hasRunBefore ? Optional.of(Position.FORGOTTEN) : Optional.empty();
+  boolean mayBeReturning(String group, boolean passing) {
+    return wasCutOff(new Stay(group, true)) || (!passing && wasCutOff(new Stay(group, false)));
   }
 
   private boolean wasCutOff(Stay stay) {

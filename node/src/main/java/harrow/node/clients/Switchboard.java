@@ -86,11 +86,6 @@ public final class Switchboard {
     store.start();
   }
 
-  /** The device has run before, so it may have had clients that its disk does not show. */
-  public void onEarlierRun() {
-    returns.onEarlierRun();
-  }
-
   public void reloadWith(Reloader source) {
     reloader = source;
   }
@@ -195,9 +190,9 @@ public final class Switchboard {
     } else {
       session.wantKept(group, request.kept());
       boolean isUnsaid = request.after().equals(Optional.of(Position.UNSAID));
-      Optional<Position> after =
-          isUnsaid ? returns.positionOf(group, request.passing()) : request.after();
-      after.ifPresent(heard -> session.positions.put(group, heard));
+      if (!isUnsaid || returns.mayBeReturning(group, request.passing())) {
+        request.after().ifPresent(heard -> session.positions.put(group, heard));
+      }
       seat.join(nowUs, session, request.passing());
       if (isUnsaid && seat.holds(session)) {
         returns.onJoin(session, group, request.passing());

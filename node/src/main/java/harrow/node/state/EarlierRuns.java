@@ -5,7 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
-/** Whether a device has run before, even if its state has been emptied. */
+/** Whether a device has run before, even if its state has been emptied. Only time rests on it. */
 public record EarlierRuns(Path state, List<Path> spares) {
   private static final String MARK = "has-run";
 

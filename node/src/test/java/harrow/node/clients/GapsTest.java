@@ -222,13 +222,14 @@ class GapsTest {
   /** An old disk and a full one both leave the memory from before the client came. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aClientThatTheDiskHasLostIsToldOfTheRestart(boolean passes) {
-    assertThat(gaps(joinUnsaid(pair.add("cy"), passes))).as("in the first run").isEmpty();
+  void aClientThatTheDiskHasLostIsToldOnlyIfItGivesItsPosition(boolean passes) {
+    Client before = joinUnsaid(pair.add("cy"), passes);
+    Position heard = new Position(before.all(Notice.View.class).getLast().view().view(), 0);
     Switchboard node = pair.restartLast("cy", false);
-    node.onEarlierRun();
 
-    assertThat(gaps(joinUnsaid(node, passes))).containsExactly("RESTART []");
-    assertThat(gaps(pair.join(node))).as("of one that says that it is new").isEmpty();
+    assertThat(gaps(joinUnsaid(node, passes))).as("of what may be a first join").isEmpty();
+    Client placed = pair.new Client(node).ask(new Request.Join(GROUP, Optional.of(heard), passes));
+    assertThat(gaps(placed)).containsExactly("REJOIN []");
   }
 
   @Test
