@@ -28,3 +28,13 @@ A conflict was computed from the rows, so it ended with either. Now a holder not
 A replacement also did not name a message of the store's format 3, which fell by its time alone. So it stood wherever the replacement did not go. It is now named, and gets a tombstone if its author fetches it and the recipients differ.
 
 **Tests.** `EmptiedAuthorTest`. The hunt's judges now ask for both marks.
+
+## What the stricter hunt found
+
+The judges had accepted a conflict without a restart, `may_have_belonged` for any expired message, and any earlier gap for a skip. Of seeds 1 to 1,200, these are still findings, and in each the product's words are true:
+
+- 290, 414, 933 and 985 are the limit B994.
+- In 731 the only copy of a keyed message is damaged, so the next cannot name what that one had replaced. Its author has had the old one and does not fetch it again, so the conflict stays until the next with that key.
+- In 327 the author is a visitor, which is not given its own lost message. The conflict stays too.
+
+A first try asked that no node hold a replaced message unmarked. Visitors do (807, 978), if they were away for the replacement, since they are owed nothing.
