@@ -62,6 +62,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 
 ### The tree and the change of view
 
+- [A leave on everybody's word](leaves-proved-by-tags.md)
 - [One tree, mended before the verdict](one-tree.md)
 - [Between sites: a star, shared forwarding, or both](between-sites.md)
 - [A trunk, or direct links](trunk-or-direct-links.md)
@@ -217,7 +218,6 @@ The reports of the large runs are in [results/](results).
 - [B780](bugs/B780-kept-message-leaves-a-device-out.md): a kept message leaves out a device that first joined on the other side
 - [B783](bugs/B783-one-members-word.md): in a view of two, a list is complete on one member's word (no fix exists)
 - [B785](bugs/B785-one-name-for-two-nodes.md): `netcheck` does not miss the second node of one name (no fix exists)
-- [B813](bugs/B813-liar-confirms-a-leave.md): a lying member can have a leave confirmed
 - [B816](bugs/B816-no-pass-shows-grants.md): a device without a pass shows its groups to a relay
 - [B821](bugs/B821-replacement-born-revoked.md): a name that only another copy has revoked is issued void (no fix exists)
 - [B1600](bugs/B1600-ended-deputy-revokes.md): an ended deputy can revoke a kept device through a node that has not heard (no fix exists)
@@ -250,6 +250,7 @@ Their pages were written while they were open.
 
 ### Fixed
 
+- [B813](bugs/B813-liar-confirms-a-leave.md): a lying member could have a leave confirmed
 - [B734](bugs/B734-signed-again-loses-its-place.md): a message that is signed again loses its place and its receipts
 - [B815](bugs/B815-short-wait-does-not-age.md): a short wait in the network did not age a message
 - [B135](bugs/B135-one-generation-twice.md): of two credentials of one generation, the earlier keeps the later out

@@ -29,14 +29,4 @@ So the relay itself is given the news. One that runs honest code then tells ever
 
 ## A leave on everybody's word
 
-[B813](bugs/B813-liar-confirms-a-leave.md) is the same fault: one member says that all have stopped. Summed tags are harder here than for `stable`, because a tag is for one recipient, and nobody knows who else is about to leave.
-
-| option | why not |
-| --- | --- |
-| Tags in the roll call's answers | The call names only the first leavers. The rest of a site that stops would each have to ask everybody. |
-| Signatures for the other leavers | Each of k leavers needs 81k bytes, and 270 of 300 may leave at once. |
-| **One echo over the old tree, with a four-byte tag for every member** | Built, and not merged. Leavers keep their places in it, so one pass serves them all. |
-
-[The patch](../dev/alternatives/leaves-proved-by-tags.patch), on cbafe59c, passes the liar's test, `ManyLeavesTest` and `LastLeaversTest`, and makes the proofs of V17 needless. It adds about 400 lines net, and 4 bytes for each member to each edge of the tree at every leave.
-Its first form ended a leave as soon as the sum was true. That even confirmed 27 of 30 leaves on 64 kbit/s (B881), but was wrong: asking in waves is also how a member that stays learns that a leave was one, and without that two leavers vanished unheard and orphans tried leavers as parents. A leaver now also waits for one such witness.
-Before it is merged it needs the rest of the tests, the lab's trials, `farewell.pml`, the fuzzer's corpus and the rules. It is untried where members lack each other's pair keys, as just after a join, in which case the leaver must ask everybody.
+[B813](bugs/B813-liar-confirms-a-leave.md) is the same fault: one member says that all have stopped. It has [a page of its own](leaves-proved-by-tags.md).

@@ -1,51 +1,52 @@
 /*
- * Promise 5: the confirmation of a leave (V10, V11). Without messages the members are alike, so
- * only the last one leaves, and there are no verdicts or crashes.
+ * Promise 5: the confirmation of a leave (V11, V17). Without messages the members are alike, so
+ * only the last one leaves, and there are no verdicts or crashes. Nobody can speak for another, so
+ * a liar can only keep a word from arriving, which any run may do.
  */
 
 #if FAREWELLS
 byte lastView = NO_VIEW; /* the leaver's, once it has left */
 byte unconfirmed;        /* the members of that view for whom it has no word yet */
+bool asksEveryone;       /* it has answered a roll call since it installed that view */
 
 #define CONFIRMED (lastView != NO_VIEW && unconfirmed == NOBODY)
 
 inline beginFarewell() {
   lastView = my.view;
-  unconfirmed = current.listed & OTHERS
+  unconfirmed = current.listed & OTHERS;
+  asksEveryone = (my.phase != OPEN || my.prepared != 0) && WEAKEN != TAGS_AFTER_AN_ANSWER
 }
 
-/* Leaves in `set` whom this member speaks for: itself, and those who came with it from that view. */
-inline vouch() {
-  set = ONLY(me);
-  for (k : 1 .. ATTEMPTS) {
-    for (i : 0 .. MEMBERS - 1) {
-      if
-      :: part(k, me).installed && part(k, me).origin == lastView &&
-         (!IS_EARLY(k) || WEAKEN == EARLY_ANSWER_AS_PROOF) &&
-         (WEAKEN == LISTED_IN_A_LATER_VIEW -> HAS(current.listed, i)
-            : HAS(terms(k).listed, i) && part(k, i).origin == lastView) ->
-         set = set | ONLY(i)
-      :: else
-      fi
-    }
+/* V17. Like the answer below, it arrives at once, since a later confirmation only promises less. */
+inline tag() {
+  d_step {
+    lastView != NO_VIEW && HAS(unconfirmed, me) &&
+    (lastView == FIRST || part(lastView, me).installed) &&
+    (my.view != lastView || my.phase != OPEN || my.ended ||
+     (WEAKEN == EARLY_ANSWER_AS_PROOF && my.prepared != 0)) ->
+    reach(MEMBER_LEFT_TO_ASK, asksEveryone);
+    unconfirmed = (asksEveryone -> unconfirmed : unconfirmed & OTHERS);
+    reach(CONFIRMED_BY_A_TAG, unconfirmed == NOBODY)
   }
 }
 
-/* V11. The answer arrives at once, since a later confirmation only promises less. */
+/* V11. */
 inline release() {
   d_step {
     my.told && HAS(terms(lastView).listed, me) && my.phase == OPEN && !my.ended &&
     (current.listed & leaver) == NOBODY ->
-    vouch();
-    reach(CONFIRMED_BY_ONE_FOR_BOTH, unconfirmed == set && set != ONLY(me));
-    reach(MEMBER_LEFT_TO_ASK, (unconfirmed & current.listed & ~set) != NOBODY &&
-                              part(my.view, me).origin == lastView);
-    unconfirmed = unconfirmed & ~set
+    unconfirmed = unconfirmed & OTHERS &
+                  (WEAKEN == LISTED_IN_A_LATER_VIEW -> ~current.listed : EVERYONE)
   }
 }
 
+/* Whether this member's view lists the leaver, on an answer that it gave from its last view. */
+#define IN_A_LATER_VIEW \
+  (my.view != FIRST && (current.listed & leaver) != NOBODY && \
+   part(my.view, MEMBERS - 1).origin == lastView && HAS(terms(lastView).listed, me))
+
 /* As a member seals. */
-#define checkFarewell() check(confirmedLeave, !CONFIRMED || my.view != lastView)
+#define checkFarewell() check(confirmedLeave, !CONFIRMED || !(my.view == lastView || IN_A_LATER_VIEW))
 #else
 #define beginFarewell() skip
 #define checkFarewell() skip

@@ -47,7 +47,7 @@ end:
   :: seal()
 #endif
 #if FAREWELLS
-  :: release()
+  :: tag()          :: release()
 #endif
 
   :: split()

@@ -25,6 +25,7 @@
 #define DECISION_BEFORE_DELIVERY       22
 #define RESEALED_WITHOUT_THE_SEQUENCER 23
 #define EARLY_ANSWER_AS_PROOF          24
+#define TAGS_AFTER_AN_ANSWER           25
 #ifndef WEAKEN
 #define WEAKEN                  0
 #endif
@@ -44,7 +45,7 @@
 #define VIEW_WITH_A_LEAVER            12
 #define SEALING_AFTER_A_LEAVE         13
 #define SEALING_AFTER_A_WRONG_VERDICT 14
-#define CONFIRMED_BY_ONE_FOR_BOTH     15
+#define CONFIRMED_BY_A_TAG            15
 #define MEMBER_LEFT_TO_ASK            16
 #define CUT_BEYOND_THE_ANSWERS        17
 #ifndef SEEK

@@ -247,20 +247,19 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
     }
   }
 
-  /** Up the tree: a subtree's blinded key, who is in it, and the proofs of where they come from. */
+  /** Up the tree: a subtree's blinded key, who is in it, and their receipts. */
   record Answer(
       String group,
       long attempt,
       byte[] blinded,
       List<Party> parties,
       List<Long> bases,
-      List<Proof> proofs,
       List<Receipts> receipts)
       implements RollCallFrame {
     /** Of members that come from no view. */
     public Answer(
         String group, long attempt, byte[] blinded, List<Party> parties, List<Long> bases) {
-      this(group, attempt, blinded, parties, bases, List.of(), List.of());
+      this(group, attempt, blinded, parties, bases, List.of());
     }
 
     @Override
@@ -269,7 +268,6 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
           .raw(blinded)
           .list(parties, Party::write)
           .list(bases, (base, w) -> w.id(base))
-          .list(proofs, Proof::write)
           .list(receipts, Receipts::write);
     }
 
@@ -280,7 +278,6 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
           in.raw(Step.KEY_BYTES),
           in.list(Roster.MAX_MEMBERS, r -> new Party(Holding.read(r), Delta.read(group, r))),
           in.list(MAX_BASES, Reader::id),
-          Proof.readAll(in),
           Receipts.readAll(in));
     }
   }
@@ -321,10 +318,9 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
       BitSet marked,
       byte[] commitment,
       List<Step> steps,
-      List<Proof> proofs,
       List<Receipts> receipts)
       implements RollCallFrame {
-    /** For a receiver that needs no proofs. */
+    /** For a receiver that needs no receipts. */
     public Install(
         String group,
         long attempt,
@@ -333,17 +329,7 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
         List<Origin> origins,
         byte[] commitment,
         List<Step> steps) {
-      this(
-          group,
-          attempt,
-          members,
-          sequencer,
-          origins,
-          new BitSet(),
-          commitment,
-          steps,
-          List.of(),
-          List.of());
+      this(group, attempt, members, sequencer, origins, new BitSet(), commitment, steps, List.of());
     }
 
     @Override
@@ -351,7 +337,7 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
       out.id(attempt);
       members.write(out);
       out.number(sequencer).list(origins, Origin::write).bits(marked).raw(commitment);
-      out.list(steps, Step::write).list(proofs, Proof::write).list(receipts, Receipts::write);
+      out.list(steps, Step::write).list(receipts, Receipts::write);
     }
 
     static Install read(String group, Reader in) {
@@ -364,7 +350,6 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
           in.bits(Roster.MAX_MEMBERS),
           in.raw(Hash.BYTES),
           in.list(TreeFrame.Place.MAX_DEPTH, Step::read),
-          Proof.readAll(in),
           Receipts.readAll(in));
     }
   }

@@ -261,7 +261,6 @@ public sealed interface TreeFrame extends Frame.ForGroup {
    * @param found members out of the tree that have answered a probe, and should be waited for
    * @param size how many members the subtree has, of any view, or one more than a view can list
    * @param height how many hops the subtree has below its top
-   * @param proofs of who in the subtree has installed the view, where they are needed (V17)
    */
   record Report(
       String group,

@@ -1,9 +1,12 @@
 package harrow.protocol.membership;
 
+import harrow.crypto.Credential;
 import harrow.protocol.frame.Frame;
+import harrow.protocol.frame.LeaveFrame;
 import harrow.protocol.frame.LeaveFrame.Gone;
 import harrow.protocol.frame.LeaveFrame.Released;
 import harrow.protocol.frame.SignedLeave;
+import harrow.protocol.frame.StopSums;
 import harrow.protocol.link.Channel;
 import harrow.protocol.link.Links;
 import harrow.protocol.ordering.View;
@@ -15,24 +18,46 @@ import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Promised;
 import harrow.protocol.station.Station;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** A member that has left, gathering word that the others have stopped sending to it (V10). */
+/**
+ * A member that has left, gathering proof that the others have stopped sending to it (V11). Nobody
+ * speaks for another: each says so by its tag in the echo's total, by its signed leave, or over its
+ * own link.
+ */
 final class Departure {
   private static final long ASK_AGAIN_US = Promised.FADE_US / 2;
 
+  /** An echo takes about as long as a roll call. One that is this far behind may be stuck. */
+  private static final long ECHO_LAG_US = 2 * Promised.LONGEST_RTT_US;
+
+  private final Station station;
   private final Agenda agenda;
   private final Links links;
   private final View last;
   private final Roster roster;
   private final Gone gone;
   private final SignedLeave signed;
-  private final BitSet unconfirmed;
+  private final StopEcho echo;
+  private final BitSet unproved;
+  private final BitSet answered = new BitSet();
   private final BitSet unasked;
+
+  /** Those who have left on anybody's word. It proves nothing, and only saves questions. */
   private final BitSet departed;
+
+  /**
+   * The signers of the total with whom this member has no key. Asking one brings its credential.
+   */
+  private BitSet keyless = new BitSet();
+
+  /** Signed leaves by their incarnations. Each is checked only if the echo does not do instead. */
+  private final Map<Long, SignedLeave> offered = new HashMap<>();
 
   /** Those who have been told, and are expected to answer once they have a view without us. */
   private final Set<Channel> carriers = new LinkedHashSet<>();
@@ -40,62 +65,72 @@ final class Departure {
   private long askUs;
   private int asking = 2;
   private int askingFar = 2;
-  private boolean firstHandOnly;
+  private boolean hasTotal;
 
-  /** Those who have left before us said so then, and will not again. */
+  /**
+   * When a member that stays had the leave, and so will not take it for a loss, or none was left to
+   * ask.
+   */
+  private long seenOffUs = Agenda.NEVER;
+
+  /**
+   * If a later view may list this member, everybody is asked: a tag says nothing of that view, and
+   * only a member that has been told itself is sure to end it (V14).
+   */
   Departure(
-      Station station,
       Links links,
       String group,
       View last,
+      StopEcho echo,
       BitSet departed,
-      List<SignedLeave> heard,
-      List<? extends Channel> neighbours) {
+      boolean mayBeListedLater) {
+    station = echo.tags().station();
     agenda = station.agenda;
     this.links = links;
     this.last = last;
+    this.echo = echo;
     roster = last.roster();
     long incarnation = roster.get(last.me()).incarnation();
-    gone = new Gone(group, incarnation, last.id());
+    gone = new Gone(group, incarnation, last.id(), new BitSet(), mayBeListedLater, List.of());
     signed = SignedLeave.sign(station.identity, group, incarnation, SignedLeaves.endOf(last));
-    unconfirmed = roster.everyone();
-    unconfirmed.clear(last.me());
-    unasked = (BitSet) unconfirmed.clone();
+    unproved = roster.everyone();
+    unproved.clear(last.me());
+    unasked = (BitSet) unproved.clone();
     this.departed = (BitSet) departed.clone();
-    unconfirmed.andNot(departed);
-    // Others' signatures go only along the tree, or a site that leaves would flood its uplink.
-    List<SignedLeave> all =
-        Stream.concat(Stream.of(signed), heard.stream()).limit(SignedLeave.MOST).toList();
-    for (Channel link : neighbours) {
-      ask(link, all);
-    }
+    asking = mayBeListedLater ? roster.size() : asking;
     askUs = agenda.nowUs();
   }
 
-  /**
-   * A later view may list this member, and those who speak for others may never hear of it. Only a
-   * member that has been told itself is sure to end that view (V14).
-   */
-  void askEveryone() {
-    firstHandOnly = true;
-    asking = roster.size();
+  /** Others' signatures go only along the tree, or a site that leaves would flood its uplink. */
+  void tell(List<? extends Channel> neighbours, List<SignedLeave> heard) {
+    List<SignedLeave> all =
+        Stream.concat(Stream.of(signed), heard.stream()).limit(SignedLeave.MOST).toList();
+    neighbours.forEach(link -> ask(link, all));
+  }
+
+  /** Each member's are taken once, which bounds what forgeries can cost. */
+  void offer(List<SignedLeave> leaves) {
+    for (SignedLeave leave : leaves) {
+      if (offered.size() < Roster.MAX_MEMBERS) {
+        offered.putIfAbsent(leave.incarnation(), leave);
+      }
+    }
   }
 
   void receive(Channel from, Frame.ForGroup frame) {
     int index = last.placeOf(from);
     if (index >= 0 && frame instanceof Released released) {
       if (released.view() == gone.view()) {
-        onStopped(from, index);
-        unconfirmed.andNot(firstHandOnly ? released.left() : released.stopped());
+        onStopped(from, index, released.leaves());
+        seenOffUs = released.isWitness() ? Math.min(seenOffUs, agenda.nowUs()) : seenOffUs;
       }
     } else if (index >= 0
         && frame instanceof Gone other
         && other.incarnation() == roster.get(index).incarnation()) {
-      onStopped(from, index);
+      onStopped(from, index, other.leaves());
       departed.set(index);
       if (other.view() == gone.view()) {
         departed.or(other.others().get(0, roster.size()));
-        unconfirmed.andNot(departed);
       }
       if (unasked.get(index)) {
         ask(from);
@@ -103,15 +138,16 @@ final class Departure {
     } else if (frame instanceof Released) {
       // Its node may have restarted. But it may as well be a copy, beside one that still sends.
       carriers.remove(from);
-    } else {
+    } else if (frame instanceof Gone || !(frame instanceof LeaveFrame)) {
       Group.turnAway(from, frame);
     }
   }
 
-  /** It has had its say, so someone else must speak for the rest. */
-  private void onStopped(Channel member, int index) {
-    if (unconfirmed.get(index)) {
-      unconfirmed.clear(index);
+  private void onStopped(Channel member, int index, List<SignedLeave> leaves) {
+    if (!answered.get(index)) {
+      answered.set(index);
+      unproved.clear(index);
+      offer(leaves);
       askUs = agenda.nowUs();
     }
     carriers.remove(member);
@@ -128,18 +164,87 @@ final class Departure {
 
   /** Returns whether the leave is confirmed. */
   boolean poll() {
-    carriers.removeIf(link -> link.isSuspect() || link.isDown());
+    if (!hasTotal && echo.total() instanceof StopSums total) {
+      check(total);
+    }
+    carriers.removeIf(link -> link.isSuspect() || link.isDown() || !isAwaited(link));
+    if (carriers.isEmpty() && !mayStay().intersects(unasked)) {
+      seenOffUs = Math.min(seenOffUs, agenda.nowUs());
+    }
+    boolean mustAsk = hasTotal || gone.toEveryone() || isEchoOverdue();
+    if (mustAsk) {
+      checkOffered();
+    }
+    BitSet wanted = seenOffUs == Agenda.NEVER ? mayStay() : new BitSet();
+    wanted.or(mustAsk ? unproved : keyless);
     // A late answer is no reason to ask others: they would only wait for the same view.
-    if (!unconfirmed.isEmpty() && carriers.isEmpty() && agenda.due(askUs)) {
+    if (!wanted.isEmpty() && carriers.isEmpty() && agenda.due(askUs)) {
       askUs = agenda.nowUs() + ASK_AGAIN_US;
-      BitSet choice = (BitSet) unasked.clone();
-      choice.and(unconfirmed);
-      List<Member> nearestFirst =
-          new Shape(roster, last.me()).inTurn(roster.select(choice), asking, 2 * asking);
-      askWaveOf(nearestFirst);
+      wanted.and(unasked);
+      askWaveOf(new Shape(roster, last.me()).inTurn(roster.select(wanted), asking, 2 * asking));
     }
     carriers.forEach(link -> link.watch(Promised.LONGEST_RTT_US));
-    return unconfirmed.isEmpty();
+    return unproved.isEmpty();
+  }
+
+  /**
+   * Whether a member that stays has the leave, and other leavers' echoes can do without this one.
+   */
+  boolean mayGo(boolean echoesAreIdle) {
+    return seenOffUs != Agenda.NEVER && (echoesAreIdle || isEchoOverdue());
+  }
+
+  private boolean isEchoOverdue() {
+    return seenOffUs != Agenda.NEVER && agenda.due(seenOffUs + ECHO_LAG_US);
+  }
+
+  private BitSet mayStay() {
+    BitSet rest = roster.everyone();
+    rest.andNot(departed);
+    rest.andNot(answered);
+    rest.clear(last.me());
+    return rest;
+  }
+
+  /** One that is said to have left may never answer, and must not hold up the next wave. */
+  private boolean isAwaited(Channel link) {
+    int index = roster.indexOf(link.name());
+    return index >= 0 && !departed.get(index) && !answered.get(index);
+  }
+
+  /** It is checked once, when the keys are there. A false one proves nobody, so all are asked. */
+  private void check(StopSums total) {
+    offer(echo.leaves());
+    if (!gone.toEveryone()) {
+      BitSet lacking = echo.tags().keyless(total.signers());
+      if (!lacking.isEmpty()) {
+        keyless = station.checks.isSpent() ? keyless : lacking;
+        return;
+      }
+      if (echo.tags().isTrue(total)) {
+        unproved.andNot(total.signers());
+      }
+    }
+    hasTotal = true;
+  }
+
+  private void checkOffered() {
+    for (int place : offered.isEmpty() ? new int[0] : unproved.stream().toArray()) {
+      Member member = roster.get(place);
+      if (offered.get(member.incarnation()) instanceof SignedLeave leave
+          && station.credentials.find(member.credential()) instanceof Credential leaver) {
+        if (station.checks.isSpent()) {
+          agenda.soon();
+          return;
+        }
+        station.checks.spend();
+        offered.remove(member.incarnation());
+        if (leave.isSignedBy(leaver, gone.group())) {
+          unproved.clear(place);
+          departed.set(place);
+        }
+      }
+    }
   }
 
   /**
@@ -149,7 +254,7 @@ final class Departure {
   private void askWaveOf(List<Member> nearestFirst) {
     long rank = roster.get(last.me()).rank();
     long near = nearestFirst.stream().filter(each -> Rank.sameSite(each.rank(), rank)).count();
-    long wave = firstHandOnly ? asking : Math.min(asking, near > 0 ? near : askingFar);
+    long wave = gone.toEveryone() ? asking : Math.min(asking, near > 0 ? near : askingFar);
     nearestFirst.stream().limit(wave).forEach(member -> ask(links.to(member.contact())));
     asking = Math.min(2 * asking, roster.size());
     askingFar = near > 0 ? askingFar : Math.min(2 * askingFar, roster.size());
@@ -164,8 +269,9 @@ final class Departure {
     if (index >= 0) {
       unasked.clear(index);
     }
-    new Gone(gone.group(), gone.incarnation(), gone.view(), departed, leaves).sendTo(link);
-    if (index >= 0 && unconfirmed.get(index)) {
+    new Gone(gone.group(), gone.incarnation(), gone.view(), departed, gone.toEveryone(), leaves)
+        .sendTo(link);
+    if (isAwaited(link)) {
       carriers.add(link);
     }
   }

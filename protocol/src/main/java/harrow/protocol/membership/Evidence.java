@@ -1,6 +1,5 @@
 package harrow.protocol.membership;
 
-import harrow.protocol.frame.Proof;
 import harrow.protocol.frame.Receipts;
 import harrow.protocol.ordering.View;
 import java.util.ArrayList;
@@ -9,13 +8,12 @@ import java.util.List;
 /**
  * What a roll call carries about the views that it ends.
  *
- * @param proofs of who has stopped sending in them (V17)
  * @param receipts of who has delivered what in them (A4)
  */
-record Evidence(List<Proof> proofs, List<Receipts> receipts) {
+record Evidence(List<Receipts> receipts) {
   /**
-   * V21: an early answer proves no stopping, and its tags would be out of date. It says only where
-   * each sender hangs and who has messages unnumbered. The root adds the sums that have come since.
+   * V21: the tags of an early answer would be out of date. It says only where each sender hangs and
+   * who has messages unnumbered. The root adds the sums that have come since.
    */
   static Evidence early(View view, List<RollCall.Branch> branches, boolean atRoot) {
     List<Receipts> all = new ArrayList<>(List.of(view.earlyReceipts()));
@@ -30,8 +28,6 @@ record Evidence(List<Proof> proofs, List<Receipts> receipts) {
       sum.removeIf(each -> each.view() == view.id());
       sum.addFirst(view.stability().totalsSoFar(needs));
     }
-    return new Evidence(
-        branches.stream().flatMap(branch -> branch.evidence().proofs().stream()).toList(),
-        Receipts.sum(sum));
+    return new Evidence(Receipts.sum(sum));
   }
 }

@@ -14,6 +14,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Sees off members that are leaving (V11), and ends any view that lists one (V14). */
 final class Farewells {
@@ -36,27 +38,24 @@ final class Farewells {
 
   private record Leaver(Ended membership, Gone gone) {}
 
+  /** A leaver's signature, if it gave one, and whether it told all the others too. */
+  private record Word(List<SignedLeave> signed, boolean toEveryone) {}
+
   private final Views views;
 
   /** An attempt that one of these answered may come to us long after we have seen it off. */
-  private final LinkedHashMap<Ended, List<SignedLeave>> ended = new LinkedHashMap<>();
+  private final LinkedHashMap<Ended, Word> ended = new LinkedHashMap<>();
 
   private final Map<Link, Leaver> leavers = new LinkedHashMap<>();
 
   /**
    * A view that has ended here.
    *
-   * @param stopped those who have answered from it or left, on its own members' word (V17)
-   * @param leavers those who have left, on anybody's
+   * @param leavers those who have left, on anybody's word
    */
-  private record Past(Roster roster, BitSet stopped, BitSet leavers) {
+  private record Past(Roster roster, BitSet leavers) {
     void note(BitSet more) {
       leavers.or(more.get(0, roster.size()));
-    }
-
-    /** Whoever may still send in a later view may send to a leaver that had answered for it. */
-    void doubt(List<Member> members) {
-      stopped.andNot(roster.placesOf(members));
     }
 
     boolean lists(Link peer) {
@@ -80,7 +79,7 @@ final class Farewells {
   void onGone(Link from, Gone gone) {
     if (from.credential() instanceof Credential proved) {
       Ended membership = new Ended(proved, from.run(), gone.incarnation());
-      ended.put(membership, gone.leaves().stream().limit(1).toList());
+      ended.put(membership, new Word(gone.leaves().stream().limit(1).toList(), gone.toEveryone()));
       if (ended.size() > LEAVERS_REMEMBERED) {
         ended.pollFirstEntry();
       }
@@ -109,9 +108,6 @@ final class Farewells {
       views.noteDeparted(departed);
     } else if (past != null && (view.lists(from) || past.lists(from))) {
       past.note(departed);
-      if (past.lists(from)) {
-        past.stopped.or(departed);
-      }
       endIfListed(past, view);
     }
   }
@@ -128,6 +124,21 @@ final class Farewells {
     return recent.values().stream().map(Past::roster).toList();
   }
 
+  @Nullable Roster pastRoster(long view) {
+    return recent.get(view) instanceof Past past ? past.roster : null;
+  }
+
+  /** The signatures of those members of that view who have told this one that they left. */
+  Stream<SignedLeave> signedBy(Roster roster) {
+    return wordsFrom(roster).flatMap(word -> word.signed.stream());
+  }
+
+  private Stream<Word> wordsFrom(Roster roster) {
+    return ended.entrySet().stream()
+        .filter(leaver -> leaver.getKey().placeIn(roster) >= 0)
+        .map(Map.Entry::getValue);
+  }
+
   /** O9. A leave of one of these views is then not confirmed. Those with leavers are kept (V14). */
   void forgetPast() {
     recent.values().removeIf(past -> past.leavers.isEmpty());
@@ -142,21 +153,17 @@ final class Farewells {
   void onInstalled(Views.Succession succession) {
     View old = succession.old();
     if (old != null) {
-      Past past = new Past(old.roster(), succession.stopped(), new BitSet());
+      Past past = new Past(old.roster(), new BitSet());
       past.note(succession.departed());
-      BitSet leftBehind = old.roster().everyone();
-      leftBehind.andNot(past.stopped);
-      List<Member> doubtful = old.roster().select(leftBehind);
-      recent.values().forEach(earlier -> earlier.doubt(doubtful));
       recent.put(old.id(), past);
       if (recent.size() > VIEWS_REMEMBERED) {
         recent.pollFirstEntry();
       }
     }
     recent.values().forEach(past -> endIfListed(past, succession.next()));
-    ended.forEach((leaver, signed) -> {
+    ended.forEach((leaver, word) -> {
       if (leaver.placeIn(succession.next().roster()) >= 0) {
-        views.noteSigned(signed);
+        views.noteSigned(word.signed);
       }
     });
     views.noteDeparted(endedIn(succession.next().roster()));
@@ -186,22 +193,20 @@ final class Farewells {
     return places;
   }
 
-  /**
-   * Names the members of a past view that came from it with us, or have left. To be listed in a
-   * later view shows nothing: one may have answered for that first, and installed the past view
-   * since.
-   */
+  /** One that must hear from everybody cannot ask those whose nodes have stopped. */
   private Released release(Gone gone) {
-    Past past = recent.get(gone.view());
-    if (past == null) {
-      return new Released(gone.group(), gone.view(), new BitSet());
+    if (!(recent.get(gone.view()) instanceof Past past)) {
+      return new Released(gone.group(), gone.view());
     }
-    BitSet left = endedIn(past.roster);
-    BitSet stopped = (BitSet) past.stopped.clone();
-    stopped.or(left);
-    recent.values().forEach(other -> left.or(past.roster.placesOf(other.departed())));
-    left.and(stopped);
-    return new Released(gone.group(), gone.view(), stopped, left);
+    List<SignedLeave> others =
+        !gone.toEveryone()
+            ? List.of()
+            : wordsFrom(past.roster)
+                .filter(word -> !word.toEveryone)
+                .flatMap(word -> word.signed.stream())
+                .limit(SignedLeave.MOST)
+                .toList();
+    return new Released(gone.group(), gone.view(), true, others);
   }
 
   private void review() {

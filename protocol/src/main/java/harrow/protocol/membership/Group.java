@@ -31,7 +31,6 @@ import harrow.protocol.roster.Roster;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Contact;
 import harrow.protocol.station.Station;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -107,12 +106,17 @@ public final class Group {
       new Absent(frame.group()).sendTo(from);
     } else if (frame instanceof LeaveFrame.Gone gone) {
       // It names the view, so that it cannot be taken for an answer to any later leave.
-      new LeaveFrame.Released(gone.group(), gone.view(), new BitSet()).sendTo(from);
+      new LeaveFrame.Released(gone.group(), gone.view()).sendTo(from);
+    } else if (frame instanceof LeaveFrame other) {
+      StopEchoes.turnAway(from, other);
     }
   }
 
   public void receive(Link from, Frame.ForGroup frame) {
     steerUs = LONG_AGO;
+    if (frame instanceof LeaveFrame leaveFrame) {
+      seat.echoes.receive(from, leaveFrame);
+    }
     if (departure != null) {
       departure.receive(from, frame);
     } else {
@@ -137,6 +141,7 @@ public final class Group {
   }
 
   public void onReset(Link link) {
+    seat.echoes.onReset(link);
     if (departure == null) {
       observe(view -> observer.onReset(view, link));
       seat.onReset(link);
@@ -288,26 +293,28 @@ public final class Group {
       releaseHeld();
       seat.relay();
       if (leaveUs == NEVER || !isDrained()) {
+        seat.echoes.poll(seat.isFlushing());
         return true;
       }
       outbox.refuseAll("this node left the group first");
+      StopEcho echo = views.current() instanceof View view ? seat.echoes.onLeaving(view) : null;
       List<Link> neighbours = seat.vacate();
       views.close();
       View last = views.current();
-      if (last == null) {
+      if (last == null || echo == null) {
         neighbours.forEach(new Absent(name)::sendTo);
         return end(!seat.mayBeListed());
       }
-      departure =
-          new Departure(
-              station, links, name, last, views.departed(), views.signedLeaves(), neighbours);
-      if (seat.mayBeListedLater()) {
-        departure.askEveryone();
-      }
+      departure = new Departure(links, name, last, echo, views.departed(), seat.mayBeListedLater());
+      departure.offer(seat.echoes.leavesFrom(last.roster()));
+      departure.tell(neighbours, views.signedLeaves());
     }
+    seat.echoes.poll(false);
     boolean confirmed = departure.poll();
-    return !(confirmed || station.agenda.due(Math.min(leaveUs + LEAVE_US, leftByUs)))
-        || end(confirmed);
+    boolean isOver =
+        (confirmed && departure.mayGo(seat.echoes.isIdle()))
+            || station.agenda.due(Math.min(leaveUs + LEAVE_US, leftByUs));
+    return !isOver || end(confirmed);
   }
 
   private void releaseHeld() {
@@ -353,6 +360,7 @@ public final class Group {
   }
 
   private boolean end(boolean confirmed) {
+    seat.echoes.close();
     station.effects.emit(new Event.Left(name, leaveReason, confirmed));
     return false;
   }

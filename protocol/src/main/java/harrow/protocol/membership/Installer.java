@@ -3,7 +3,6 @@ package harrow.protocol.membership;
 import static harrow.protocol.wire.MalformedException.require;
 
 import harrow.crypto.Credential;
-import harrow.protocol.frame.Proof;
 import harrow.protocol.frame.Receipts;
 import harrow.protocol.frame.RollCallFrame.Call;
 import harrow.protocol.frame.RollCallFrame.Install;
@@ -67,7 +66,7 @@ final class Installer {
     Terms terms = tally.terms(me, totals);
     check(terms, me);
     ViewKey key = fold.key(List.of(), terms.encode()).orElseThrow();
-    Evidence evidence = new Evidence(views.condenseFor(terms.roster(), all.proofs()), totals);
+    Evidence evidence = new Evidence(totals);
     relay(terms, key.commitment(), List.of(), evidence);
     return new Decision(terms, key, evidence);
   }
@@ -85,8 +84,7 @@ final class Installer {
       key.erase();
       throw new MalformedException("our leaf leads to another key");
     }
-    Evidence evidence =
-        new Evidence(views.condenseFor(terms.roster(), install.proofs()), install.receipts());
+    Evidence evidence = new Evidence(install.receipts());
     relay(terms, install.commitment(), install.steps(), evidence);
     return new Decision(terms, key, evidence);
   }
@@ -144,7 +142,6 @@ final class Installer {
               terms.marked(),
               commitment,
               steps,
-              Proof.answering(evidence.proofs(), branch.evidence().proofs()),
               Receipts.forBranch(evidence.receipts(), branch.evidence().receipts()))
           .sendTo(branch.link());
       // A head installs many groups at once, and its children need not wait for all of them.

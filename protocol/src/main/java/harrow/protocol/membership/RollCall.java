@@ -254,7 +254,7 @@ final class RollCall {
             count,
             holdings,
             bases.among(answer.bases()),
-            new Evidence(answer.proofs(), answer.receipts())));
+            new Evidence(answer.receipts())));
     return true;
   }
 
@@ -298,7 +298,6 @@ final class RollCall {
             fold.blinded(),
             tally.parties(bases.among(call.bases())),
             bases.offered(),
-            views.condense(evidence.proofs()),
             acks == null
                 ? evidence.receipts()
                 : evidence.receipts().stream().map(acks::abridge).toList())

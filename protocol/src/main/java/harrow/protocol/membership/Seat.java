@@ -62,6 +62,7 @@ final class Seat implements Surroundings {
   private final Alarms alarms;
   private final Coordinator coordinator;
   private final Farewells farewells;
+  final StopEchoes echoes;
   private final Unlisted unlisted;
   private final Twins twins;
   private final Probation probation;
@@ -103,6 +104,7 @@ final class Seat implements Surroundings {
     candidacy.rankAsJoiner(overlay.uplinkClass());
     rekey = new Rekey(station, group, tree, views, probation, this);
     farewells = new Farewells(views);
+    echoes = new StopEchoes(station, group, tree, views, farewells);
     traffic = new Traffic(station, tree, views, rekey, farewells);
 
     reporter =
@@ -183,7 +185,7 @@ final class Seat implements Surroundings {
         losses.part(from);
         farewells.onGone(from, gone);
       }
-      case LeaveFrame.Released _ -> {}
+      case LeaveFrame _ -> {}
     }
   }
 

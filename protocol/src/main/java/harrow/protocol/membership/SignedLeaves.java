@@ -101,6 +101,11 @@ final class SignedLeaves {
     return List.copyOf(heard.values());
   }
 
+  /** Whether that was the leaver's last view, by its own word. */
+  static boolean endsIn(SignedLeave leave, long view) {
+    return Long.compareUnsigned(leave.end() - SignedLeave.endOf(view, 0), MAX_MESSAGES) <= 0;
+  }
+
   /** Where this member stands in that view. */
   static long endOf(View view) {
     return SignedLeave.endOf(view.id(), view.messagesDelivered());

@@ -6,7 +6,6 @@ import static harrow.protocol.wire.MalformedException.require;
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Status;
-import harrow.protocol.frame.Proof;
 import harrow.protocol.frame.Receipts;
 import harrow.protocol.frame.RollCallFrame.Holding;
 import harrow.protocol.frame.RollCallFrame.Origin;
@@ -35,11 +34,9 @@ final class Views {
   /**
    * A view was installed.
    *
-   * @param stopped the members of the old view that are known, on its own members' word, to have
-   *     answered from it or left
    * @param departed the members of the old view that the terms, or this member, know to have left
    */
-  record Succession(@Nullable View old, View next, BitSet stopped, BitSet departed) {
+  record Succession(@Nullable View old, View next, BitSet departed) {
     boolean hasNewcomers() {
       return old == null || hasOutsiders(next.roster(), old);
     }
@@ -200,15 +197,12 @@ final class Views {
 
   /** What this member's subtree adds to its answer, once it has paused. */
   Evidence evidenceWith(List<RollCall.Branch> branches) {
-    List<Proof> proofs = new ArrayList<>();
     List<Receipts> receipts = new ArrayList<>();
     View view = current;
     if (view != null) {
-      proofs.add(Testimony.ofAnswers(view).by(view.me(), departed));
       receipts.add(view.receipts());
     }
     for (RollCall.Branch branch : branches) {
-      proofs.addAll(branch.evidence().proofs());
       for (Receipts part : branch.evidence().receipts()) {
         receipts.add(
             view == null
@@ -216,23 +210,9 @@ final class Views {
                 : view.stability().complete(branch.link(), part, receipts.getFirst()));
       }
     }
-    return new Evidence(proofs, Receipts.sum(receipts));
+    return new Evidence(Receipts.sum(receipts));
   }
 
-  /** Sums those that this member can check, and keeps as many as fit a frame. */
-  List<Proof> condense(List<Proof> proofs) {
-    return Proof.bounded(current == null ? proofs : Testimony.ofAnswers(current).condense(proofs));
-  }
-
-  /** The same for the install of that roster, without those that it makes needless. */
-  List<Proof> condenseFor(Roster next, List<Proof> proofs) {
-    return condense(
-        current == null || hasOutsiders(next, current)
-            ? proofs
-            : proofs.stream().filter(proof -> proof.subject() != id()).toList());
-  }
-
-  /** If it has none, only the old view's members have had a hand in its terms (V4, V6). */
   private static boolean hasOutsiders(Roster next, View old) {
     return old.roster().placesOf(next.members()).cardinality() < next.size();
   }
@@ -274,11 +254,12 @@ final class Views {
 
     BitSet moved = old == null ? new BitSet() : old.roster().placesOf(movers);
     boolean provedInOld = old != null && settle(old, moved, origin.holding(), evidence.receipts());
-    BitSet stopped =
-        old == null ? new BitSet() : retire(old, next, moved, origin.holding(), evidence.proofs());
+    if (old != null) {
+      old.spreadNoFurtherThan(origin.holding().cut());
+      old.retire();
+      next.follow(old);
+    }
     if (decided.early()) {
-      // V21: the others have stopped only once the install has reached them.
-      stopped.and(departed);
       station.counters.count(Counter.VIEWS_PREPARED);
     }
     unnumbered =
@@ -330,7 +311,7 @@ final class Views {
     retired = old == null ? null : old.witness();
     next.throttle(throttled);
     next.resume();
-    return new Succession(old, next, stopped, leavers);
+    return new Succession(old, next, leavers);
   }
 
   private List<Member> joinersOf(View next) {
@@ -372,21 +353,6 @@ final class Views {
     long proved = old.stability().provedBy(receipts, movers);
     aftermath.add(old, movers, proved, old.agreesWith(holding.history()));
     return proved > 0;
-  }
-
-  /** Returns who has stopped sending in the old view. */
-  private BitSet retire(View old, View next, BitSet movers, Holding claimed, List<Proof> proofs) {
-    old.spreadNoFurtherThan(claimed.cut());
-    old.retire();
-    next.follow(old);
-    Testimony.Statement known =
-        hasOutsiders(next.roster(), old)
-            ? Testimony.ofAnswers(old).sum(proofs)
-            : new Testimony.Statement(movers, claimed.departed());
-    BitSet stopped = (BitSet) departed.clone();
-    stopped.or(known.places());
-    stopped.or(known.departed());
-    return stopped;
   }
 
   void poll() {

@@ -68,9 +68,6 @@ class LongestFramesTest {
                       List.of()))
               .toList());
 
-  private final List<Proof> proofs =
-      Proof.bounded(Collections.nCopies(MOST, new Proof(1, new byte[200])));
-
   @Test
   void theLongestAnswerFits() {
     Party party = new Party(holding, new Delta(1, new BitSet(), List.of(member)));
@@ -78,8 +75,7 @@ class LongestFramesTest {
     parties.set(0, new Party(withLeaves, party.members()));
 
     assertFits(
-        new Answer(
-            LONG_NAME, 1, new byte[Step.KEY_BYTES], parties, List.of(1L, 2L), proofs, receipts));
+        new Answer(LONG_NAME, 1, new byte[Step.KEY_BYTES], parties, List.of(1L, 2L), receipts));
   }
 
   @Test
@@ -106,7 +102,6 @@ class LongestFramesTest {
             everyOther(),
             new byte[Hash.BYTES],
             Collections.nCopies(Place.MAX_DEPTH + 1, step),
-            proofs,
             receipts));
   }
 

@@ -74,7 +74,7 @@ class FalseLeaveTest {
               gone -> {
                 List<SignedLeave> all = new ArrayList<>(gone.leaves());
                 all.addAll(leaves);
-                return new Gone(GROUP, gone.incarnation(), id, named, all);
+                return new Gone(GROUP, gone.incarnation(), id, named, false, all);
               });
     }
     mesh.split(List.of(lost));

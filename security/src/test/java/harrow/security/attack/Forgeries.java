@@ -7,8 +7,11 @@ import harrow.protocol.api.Bottleneck;
 import harrow.protocol.frame.DeviceFrame;
 import harrow.protocol.frame.Entry;
 import harrow.protocol.frame.Frame;
+import harrow.protocol.frame.LeaveFrame.Gather;
 import harrow.protocol.frame.LeaveFrame.Gone;
 import harrow.protocol.frame.LeaveFrame.Released;
+import harrow.protocol.frame.LeaveFrame.Subtotal;
+import harrow.protocol.frame.LeaveFrame.Total;
 import harrow.protocol.frame.LoadFrame;
 import harrow.protocol.frame.NodeFrame.AskDigest;
 import harrow.protocol.frame.NodeFrame.Beacon;
@@ -38,6 +41,7 @@ import harrow.protocol.frame.RollCallFrame.Install;
 import harrow.protocol.frame.RollCallFrame.Tail;
 import harrow.protocol.frame.RollCallFrame.Vouch;
 import harrow.protocol.frame.Signers;
+import harrow.protocol.frame.StopSums;
 import harrow.protocol.frame.StoreFrame;
 import harrow.protocol.frame.StreamFrame.Ordered;
 import harrow.protocol.frame.StreamFrame.Shared;
@@ -124,7 +128,10 @@ final class Forgeries {
             new UplinkNews(1, 0, 0),
             new OutageNews(1_000_000, 0),
             new Gone(GROUP, siege.view.roster().get(1).incarnation(), view),
-            new Released(GROUP, view, all),
+            new Released(GROUP, view, true, List.of()),
+            new Gather(GROUP, view, 1, true),
+            new Subtotal(GROUP, view, 1, new StopSums(all, List.of(1, 2)), List.of()),
+            new Total(GROUP, view, 1, new StopSums(all, List.of(1, 2)), List.of()),
             new Absent(GROUP),
             new StoreFrame(GROUP, new byte[] {2, 1, 0, 1}),
             new Detach(GROUP),

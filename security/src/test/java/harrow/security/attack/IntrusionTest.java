@@ -216,7 +216,7 @@ class IntrusionTest {
     siege.members.forEach(member -> member.freeze(true));
     leaver.leave(GROUP);
     siege.mesh.runFor(100 * MS);
-    siege.hand.say(leaver, new Released(GROUP, siege.view.id(), siege.view.roster().everyone()));
+    siege.hand.say(leaver, new Released(GROUP, siege.view.id(), true, List.of()));
     siege.mesh.runFor(6 * SECOND);
     assertThat(leaver.all(Event.Left.class)).map(Event.Left::confirmed).containsExactly(false);
   }

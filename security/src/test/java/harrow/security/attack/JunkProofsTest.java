@@ -4,7 +4,6 @@ import static harrow.security.mesh.Mesh.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.protocol.frame.Codec;
-import harrow.protocol.frame.Proof;
 import harrow.protocol.frame.Receipts;
 import harrow.protocol.frame.RollCallFrame.Answer;
 import harrow.protocol.frame.Signers;
@@ -17,35 +16,23 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** A device answers a roll call with junk as proofs and receipts. */
+/** A device answers a roll call with junk as receipts. */
 class JunkProofsTest {
-
-  /** Others' proofs stay as bytes, and so take little more memory than wire. */
-  @Test
-  void aFrameCarriesOnlySoMany() {
-    List<Proof> junk = Collections.nCopies(4000, new Proof(1, new byte[0]));
-
-    assertThat(heard(junk, List.of()).proofs()).hasSizeLessThan(Proof.MAX_WEIGHT / 32);
-  }
 
   /** A set of signers takes a few bytes on the wire, and may take kilobytes in memory. */
   @Test
-  void norDoReceiptsTakeMoreThanTheirShare() {
+  void receiptsTakeNoMoreThanTheirShare() {
     Signers wide = new Signers(Collections.nCopies(8, Signers.of(Roster.MAX_MEMBERS - 1).places()));
     List<Receipts> junk =
         LongStream.range(0, 256)
             .mapToObj(view -> new Receipts(view, wide, List.of(), List.of()))
             .toList();
-    assertThat(heard(List.of(), junk).receipts())
-        .hasSizeBetween(1, Receipts.MAX_WEIGHT / wide.weight());
+    assertThat(heard(junk).receipts()).hasSizeBetween(1, Receipts.MAX_WEIGHT / wide.weight());
   }
 
-  private static Answer heard(List<Proof> proofs, List<Receipts> receipts) {
+  private static Answer heard(List<Receipts> receipts) {
     Answer answer = new Answer(GROUP, 1, new byte[Step.KEY_BYTES], List.of(), List.of());
     return (Answer)
-        Codec.decode(
-            new Reader(
-                Codec.encode(
-                    Fields.with(Fields.with(answer, "proofs", proofs), "receipts", receipts))));
+        Codec.decode(new Reader(Codec.encode(Fields.with(answer, "receipts", receipts))));
   }
 }

@@ -13,7 +13,6 @@ import harrow.protocol.frame.StreamFrame.Ordered;
 import harrow.protocol.ordering.View;
 import harrow.security.mesh.Host;
 import harrow.security.mesh.Implant;
-import harrow.testing.OpenBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,8 +43,10 @@ class MisplacedFrameTest {
     siege.implants.get(leaver).tamper((_, frame) -> List.of(frame));
     leaver.leave(GROUP);
     siege.mesh.runFor(100 * MS);
-    inRoot.say(
-        leaver, new Released(GROUP, (last ? view : siege.oldView).id(), view.roster().everyone()));
+    Released word = new Released(GROUP, (last ? view : siege.oldView).id(), true, List.of());
+    siege.members.stream()
+        .filter(member -> member != leaver)
+        .forEach(member -> siege.implants.get(member).say(leaver, word));
     siege.mesh.runFor(6 * SECOND);
 
     assertThat(leaver.all(Event.Left.class)).map(Event.Left::confirmed).containsExactly(last);
@@ -77,14 +78,13 @@ class MisplacedFrameTest {
   }
 
   @Test
-  @OpenBug(id = "B813", failsWith = "confirmed on a liar's word")
   void aLeaveIsNotConfirmedWhileAMemberStillSends() {
     Host leaver = siege.members.getLast();
     siege.implants.values().forEach(implant -> implant.tamper((_, _) -> List.of()));
     siege.implants.get(leaver).tamper((_, frame) -> List.of(frame));
     leaver.leave(GROUP);
     siege.mesh.runFor(100 * MS);
-    inRoot.say(leaver, new Released(GROUP, view.id(), view.roster().everyone()));
+    inRoot.say(leaver, new Released(GROUP, view.id(), true, List.of()));
     siege.mesh.runFor(100 * MS);
 
     assertThat(siege.members.get(1).view(GROUP)).isNotNull();

@@ -87,7 +87,7 @@ class NamesakeTest {
     List.of(root, others.getLast(), replacement).forEach(member -> member.freeze(true));
     victim.leave(GROUP);
     mesh.runFor(100 * MS);
-    thief.say(victim, new Released(GROUP, view.id(), view.roster().everyone()));
+    thief.say(victim, new Released(GROUP, view.id(), true, List.of()));
     mesh.runFor(6 * SECOND);
 
     assertThat(victim.all(Event.Left.class)).map(Event.Left::confirmed).containsExactly(false);

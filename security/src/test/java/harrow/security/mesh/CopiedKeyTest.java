@@ -9,7 +9,6 @@ import harrow.protocol.api.Event;
 import harrow.protocol.frame.LeaveFrame.Gone;
 import harrow.protocol.frame.LeaveFrame.Released;
 import harrow.protocol.ordering.View;
-import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -26,14 +25,14 @@ class CopiedKeyTest {
     Implant copy = new Implant(mesh.start(original.identity(), ""));
     copy.tamper((_, frame) -> {
       if (frame instanceof Gone gone) {
-        copy.say(leaver, new Released(GROUP, gone.view(), new BitSet()));
+        copy.say(leaver, new Released(GROUP, gone.view(), true, List.of()));
       }
       return List.of();
     });
 
     original.freeze(true);
     leaver.leave(GROUP);
-    copy.say(leaver, new Released(GROUP, lastView, new BitSet()));
+    copy.say(leaver, new Released(GROUP, lastView, true, List.of()));
     mesh.await(6 * SECOND, "the leave ends", () -> !leaver.isIn(GROUP));
     mesh.split(List.of(original));
     original.freeze(false);
