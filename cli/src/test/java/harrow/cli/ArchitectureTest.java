@@ -16,6 +16,7 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import harrow.crypto.Downcall;
 import harrow.protocol.link.Channel;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
@@ -142,6 +143,17 @@ class ArchitectureTest {
                 "java\\.util\\.Collections\\.shuffle\\(java.util.List\\)",
                 "java\\.security\\.SecureRandom\\..*",
                 "harrow\\.crypto\\.Entropy\\.system.*"))
+        .check(HARROW);
+  }
+
+  /** The native program has no foreign-function API, and replaces this one class. */
+  @Test
+  void onlyDowncallAndTheLabUseTheForeignFunctionApi() {
+    noClasses()
+        .that(resideOutsideOfPackage("harrow.lab..").and(not(belongToAnyOf(Downcall.class))))
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("java.lang.foreign")
         .check(HARROW);
   }
 

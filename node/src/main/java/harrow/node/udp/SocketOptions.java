@@ -1,7 +1,6 @@
 package harrow.node.udp;
 
 import harrow.crypto.Downcall;
-import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
@@ -15,11 +14,11 @@ final class SocketOptions {
   private static final int LENGTH = 72;
   private static final int MESSAGE = 80;
 
-  private final MemorySegment setsockopt = Linux.function("setsockopt");
-  private final MemorySegment getsockopt = Linux.function("getsockopt");
-  private final MemorySegment recvmsg = Linux.function("recvmsg");
+  private final long setsockopt = Linux.function("setsockopt");
+  private final long getsockopt = Linux.function("getsockopt");
+  private final long recvmsg = Linux.function("recvmsg");
   private final ByteBuffer memory = ByteBuffer.allocateDirect(144).order(ByteOrder.LITTLE_ENDIAN);
-  private final long base = MemorySegment.ofBuffer(memory).address();
+  private final long base = Downcall.addressOf(memory);
 
   /** Returns whether the kernel took it. */
   boolean set(int socket, int level, int option, int value) {
