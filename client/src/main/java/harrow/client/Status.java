@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param site its label, or else the name that it and its neighbours have found, which begins with
  *     a tilde
+ * @param runtime {@code native} if the node was compiled ahead of time, or else {@code jvm}
  * @param authority the fingerprint of the authority that enrolled it
  * @param grants patterns of the groups that it may join
  * @param givenPeers the addresses of the peers that its settings name
@@ -25,6 +26,7 @@ public record Status(
     String site,
     Uplink uplink,
     String listen,
+    String runtime,
     String authority,
     List<String> grants,
     List<Group> groups,
@@ -61,6 +63,7 @@ public record Status(
         site,
         uplink,
         listen,
+        "",
         authority,
         grants,
         groups,

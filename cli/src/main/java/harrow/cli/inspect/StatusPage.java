@@ -66,8 +66,9 @@ record StatusPage(Status status, boolean all) {
     lines.add(uplink(status.uplink()));
     lines.add(
         Ink.FAINT.on(
-            "authority %s, may join %s"
+            "runs %s, authority %s, may join %s"
                 .formatted(
+                    status.runtime().equals("native") ? "as a native program" : "on the JVM",
                     Words.key(status.authority()),
                     status.grants().isEmpty() ? "no group" : String.join(" ", status.grants()))));
     lines.add("");

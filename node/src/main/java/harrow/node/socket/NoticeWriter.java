@@ -234,6 +234,7 @@ public final class NoticeWriter {
     json.writeBooleanField("congested", status.site().congested());
     json.writeEndObject();
     json.writeStringField("listen", self.listen().toString());
+    json.writeStringField("runtime", self.runtime());
     json.writeStringField("authority", self.authority());
     strings("grants", self.grants().get());
     json.writeArrayFieldStart("groups");

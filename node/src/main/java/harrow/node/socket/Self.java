@@ -14,4 +14,9 @@ public record Self(
   public Self(String name, Address listen, String authority, List<String> grants) {
     this(name, listen, authority, () -> grants, 0);
   }
+
+  /** Whether this is the program that was compiled ahead of time, or the JVM. */
+  String runtime() {
+    return System.getProperty("org.graalvm.nativeimage.imagecode") == null ? "jvm" : "native";
+  }
 }
