@@ -17,6 +17,13 @@ public final class Suites {
     return active().equals(JavaSuite.NAME) && !isJavaAskedFor();
   }
 
+  /**
+   * Makes one X25519 multiplication and throws it away, so that a caller can time the processor.
+   */
+  public static void exercise() {
+    Suite.ACTIVE.x25519Base(new byte[Suite.KEY_BYTES]);
+  }
+
   private static boolean isJavaAskedFor() {
     return "java".equals(System.getProperty("harrow.crypto"));
   }

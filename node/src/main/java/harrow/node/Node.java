@@ -9,6 +9,7 @@ import harrow.crypto.Identity;
 import harrow.crypto.Revocation;
 import harrow.node.clients.Switchboard;
 import harrow.node.drill.WarmUp;
+import harrow.node.machine.Gauge;
 import harrow.node.metrics.MetricsServer;
 import harrow.node.settings.Settings;
 import harrow.node.socket.ClientSocket;
@@ -94,6 +95,7 @@ public final class Node {
                           tcp,
                           interfaces,
                           clock,
+                          new Gauge(settings.identity().authority()),
                           state,
                           peers,
                           listeners.andThen(log::record),

@@ -1,5 +1,6 @@
 package harrow.node;
 
+import harrow.node.machine.Gauge;
 import harrow.node.state.StateDirectory;
 import harrow.node.tcp.TcpPort;
 import harrow.node.udp.Interfaces;
@@ -10,6 +11,7 @@ import harrow.protocol.api.Effects;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.LocalNetwork;
 import harrow.protocol.api.Memory;
+import harrow.protocol.api.Processors;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -21,6 +23,7 @@ record World(
     TcpPort tcp,
     Interfaces interfaces,
     Clock clock,
+    Gauge gauge,
     StateDirectory state,
     List<Address> seeds,
     Consumer<Event> events,
@@ -52,6 +55,11 @@ record World(
   @Override
   public long lagUs(long toldUs) {
     return clock.nowUs() - toldUs;
+  }
+
+  @Override
+  public Processors processors() {
+    return gauge.read();
   }
 
   @Override

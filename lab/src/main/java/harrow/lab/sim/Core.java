@@ -20,6 +20,7 @@ final class Core {
   private long busyUntilUs;
   private long zeroUs;
   private long usedUs;
+  private long usedAtZeroUs;
 
   /** One of middling speed, with no other programs. */
   Core() {
@@ -45,12 +46,17 @@ final class Core {
 
   void begin(long nowUs) {
     zeroUs = nowUs;
-    usedUs = 0;
+    usedAtZeroUs = usedUs;
   }
 
   /** Since time 0. */
   double busyPercent(long nowUs) {
-    return Math.min(100, 100.0 * usedUs / Math.max(1, nowUs - zeroUs));
+    return Math.min(100, 100.0 * (usedUs - usedAtZeroUs) / Math.max(1, nowUs - zeroUs));
+  }
+
+  /** By anybody, since the simulation began. */
+  long usedUs() {
+    return usedUs;
   }
 
   void host(Jvm jvm) {

@@ -14,6 +14,7 @@ import harrow.protocol.api.Effects;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.LocalNetwork;
 import harrow.protocol.api.Memory;
+import harrow.protocol.api.Processors;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.ArrayDeque;
@@ -276,6 +277,8 @@ final class SimNode {
 
   private final class Outside implements Effects {
     private final Consumer<Event> events;
+    private final SimGauge gauge =
+        new SimGauge(machine, world.plan().dice().stream("gauge of " + name(), lives));
 
     Outside(Consumer<Event> events) {
       this.events = events;
@@ -294,6 +297,11 @@ final class SimNode {
     @Override
     public long lagUs(long toldUs) {
       return shard.nowUs() + pacing.elapsedUs() - toldUs;
+    }
+
+    @Override
+    public Processors processors() {
+      return gauge.read(shard.nowUs());
     }
 
     @Override

@@ -17,6 +17,11 @@ public interface Effects {
     return 0;
   }
 
+  /** Takes a reading, which may cost a few hundred microseconds. */
+  default Processors processors() {
+    return Processors.UNKNOWN;
+  }
+
   /**
    * The networks on which this node can send and hear a broadcast, as lately seen. That of the
    * default route comes first. There are none unless it listens on every interface.

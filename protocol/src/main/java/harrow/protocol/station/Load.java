@@ -2,11 +2,13 @@ package harrow.protocol.station;
 
 import static harrow.protocol.station.Agenda.MS;
 
+import harrow.protocol.api.Processors;
 import harrow.protocol.api.Protocol;
+import java.util.function.Supplier;
 
 /**
- * How full this node's machine is, going by how much of the time the node works or waits for a
- * processor (L14). Its own processor time would not tell, since other nodes may share the core.
+ * The one measure of this node's machine (L14): what it can carry, how busy it is with anybody, and
+ * how much of the time this node works or waits for a processor.
  */
 public final class Load {
   private static final long SPAN_US = 100 * MS;
@@ -16,6 +18,18 @@ public final class Load {
 
   /** A longer wait is a pause, and says no more of the queue for the processor than this does. */
   private static final double MAX_DELAY_US = 20.0 * MS;
+
+  /** Linux counts a core's time in hundredths of a second, so this makes a reading good to 1%. */
+  private static final long READING_US = Agenda.SECOND;
+
+  /** A core's speed hardly changes, but its timings wander, so it is the mean of about so many. */
+  private static final int SPEED_READINGS = 16;
+
+  private Supplier<Processors> gauge = () -> Processors.UNKNOWN;
+  private Processors machine = Processors.UNKNOWN;
+  private long readUs = Agenda.LONG_AGO;
+  private int readings;
+  private double speed = 1;
 
   private long countedUntilUs;
 
@@ -48,6 +62,37 @@ public final class Load {
    */
   public int busyPercent() {
     return (int) Math.round(100 * busyShare);
+  }
+
+  /** How busy the cores that it may use were with anybody in about the last second, up to 100. */
+  public int machinePercent() {
+    return (int) Math.round(100 * machine.busy());
+  }
+
+  /** What one of those cores does, in hundredths of a middling core. */
+  public int speed() {
+    return (int) Math.round(100 * speed);
+  }
+
+  /** What they all do together, for however many nodes. */
+  public int capacity() {
+    return (int) Math.round(100 * speed * machine.cores());
+  }
+
+  /** It is the same at nodes that share those cores, and may be shown to members. 0 is unknown. */
+  public int machineId() {
+    return machine.id();
+  }
+
+  void readMachineBy(Supplier<Processors> newGauge) {
+    gauge = newGauge;
+  }
+
+  private void readMachine(long nowUs) {
+    readUs = nowUs;
+    machine = gauge.get();
+    readings = Math.min(readings + 1, SPEED_READINGS);
+    speed += (machine.speed() - speed) / readings;
   }
 
   /** A datagram of that length was sent or received. */
@@ -111,6 +156,9 @@ public final class Load {
 
   /** Returns whether a span has ended, and so changed the averages. */
   boolean onPoll(long nowUs) {
+    if (nowUs - readUs >= READING_US) {
+      readMachine(nowUs);
+    }
     polls++;
     long spanUs = nowUs - spanStartUs;
     if (spanUs < SPAN_US) {

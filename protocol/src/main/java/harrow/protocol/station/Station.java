@@ -98,6 +98,7 @@ public final class Station {
     runKey = new RunKey(identity, entropy);
     agenda = new Agenda(nowUs);
     load = agenda.load;
+    load.readMachineBy(effects::processors);
     relayLoad = new RelayLoad(agenda);
     leisure = new Leisure(agenda);
     signing = new SigningBudget(agenda);
