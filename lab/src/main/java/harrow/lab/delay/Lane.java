@@ -6,7 +6,6 @@ import harrow.lab.network.Network;
 import harrow.lab.plan.Plan;
 import java.nio.ByteBuffer;
 import java.util.Map;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.HdrHistogram.Histogram;
@@ -51,9 +50,11 @@ final class Lane implements Runnable {
         int read = take();
         release();
         if (read == 0) {
-          tun.awaitPacket(Math.clamp(wire.nextDueUs() - RunClock.nowUs(), tickUs, IDLE_US));
+          long nowUs = RunClock.nowUs();
+          long dueUs = Math.clamp(wire.nextDueUs(), nowUs + 1, nowUs + IDLE_US);
+          tun.awaitPacket(RunClock.tickAt(dueUs, tickUs) - nowUs);
         } else if (read < MAX_READS_PER_TICK) {
-          LockSupport.parkNanos(tickUs * 1000);
+          RunClock.sleepUntil(RunClock.nextTick(tickUs));
         }
       }
     }

@@ -17,7 +17,10 @@ import java.util.Optional;
  * a raw socket. If the lab is killed the routes vanish with its device, and leave an idle rule.
  */
 final class Detour implements Shaping {
-  private static final long TICK_US = 2000;
+  /**
+   * Each waking costs as much as ten packets. A packet is never early, and at most two ticks late.
+   */
+  private static final long TICK_US = 5000;
 
   private final Hosts hosts;
   private final int self;

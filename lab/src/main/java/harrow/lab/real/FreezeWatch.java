@@ -17,6 +17,12 @@ final class FreezeWatch implements AutoCloseable {
   /** A freeze is measured as up to this much shorter than it was. */
   private static final long TICK_US = 20_000;
 
+  /**
+   * A reading costs several wakings. Every freeze is longer than this, so one follows it, and what
+   * that takes in from before the freeze can only count against an excuse.
+   */
+  private static final long READ_EVERY_US = Freeze.BRIEF_US / 2;
+
   private final int firstNode;
   private final int nodes;
   private final List<Freeze> freezes = new CopyOnWriteArrayList<>();
@@ -49,13 +55,17 @@ final class FreezeWatch implements AutoCloseable {
 
   private void watch() {
     // The readings enclose the timed span, so no wait can fall inside it and go uncounted.
-    for (long beforeUs = heldBackUs(); !closed; ) {
-      long dueUs = RunClock.nowUs() + TICK_US;
+    long beforeUs = heldBackUs();
+    for (long readUs = RunClock.nowUs(); !closed; ) {
+      long dueUs = RunClock.nextTick(TICK_US);
       RunClock.sleepUntil(dueUs);
       long nowUs = RunClock.nowUs();
-      long afterUs = heldBackUs();
-      woke(dueUs, nowUs, afterUs - beforeUs);
-      beforeUs = afterUs;
+      if (nowUs >= readUs + READ_EVERY_US) {
+        long afterUs = heldBackUs();
+        woke(dueUs, nowUs, afterUs - beforeUs);
+        beforeUs = afterUs;
+        readUs = nowUs;
+      }
     }
   }
 

@@ -1,6 +1,7 @@
 package harrow.lab.real;
 
 import harrow.lab.delay.DelayLine;
+import harrow.lab.direct.Arrival;
 import harrow.lab.direct.Director;
 import harrow.lab.linux.RunClock;
 import harrow.lab.record.Recording;
@@ -8,6 +9,7 @@ import harrow.lab.report.Measurements;
 import harrow.lab.schedule.Freeze;
 import harrow.lab.schedule.Step;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -95,9 +97,17 @@ public final class Performance implements AutoCloseable {
     Meter meter = testbed.meter();
     long dueUs = zeroUs;
     int second = 1;
+    ArrayDeque<Arrival> drawn = new ArrayDeque<>();
     for (long nowUs = RunClock.nowUs(); !director.over(nowUs); nowUs = RunClock.nowUs()) {
       meter.directed(nowUs - dueUs);
-      dueUs = director.advance(nowUs);
+      while (!drawn.isEmpty() && drawn.getFirst().dueUs() <= nowUs) {
+        Arrival arrival = drawn.removeFirst();
+        director.application(arrival.node()).offer(nowUs, arrival);
+      }
+      director.advance(nowUs);
+      // Most of the traffic is other machines'. Drawing it ahead lets this one sleep through that.
+      director.arrivals(director.nextStepUs(), drawn::add);
+      dueUs = drawn.isEmpty() ? director.nextStepUs() : drawn.getFirst().dueUs();
       if (nowUs >= zeroUs + setting.plan().scenario().durationUs()) {
         meter.trafficStopped();
       }
@@ -108,7 +118,7 @@ public final class Performance implements AutoCloseable {
       }
       // Sends are gathered into ticks, but an event is never put off.
       RunClock.sleepUntil(
-          Math.min(Math.max(dueUs, nowUs + setting.tickUs()), director.nextStepUs()));
+          Math.min(RunClock.tickAt(dueUs, setting.tickUs()), director.nextStepUs()));
     }
   }
 

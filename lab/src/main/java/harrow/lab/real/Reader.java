@@ -61,7 +61,7 @@ final class Reader implements AutoCloseable {
           dialUs = startUs + DIAL_EVERY_MS * 1000;
           dial();
         }
-        RunClock.sleepUntil(startUs + tickUs);
+        RunClock.sleepUntil(RunClock.tickAt(startUs + 1, tickUs));
         roundUs = RunClock.nowUs() - startUs;
         roundsUs.recordValue(Math.max(roundUs, behindUs));
       }
