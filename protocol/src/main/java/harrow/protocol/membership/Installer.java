@@ -72,9 +72,9 @@ final class Installer {
   }
 
   /** Below the root, with the members that the install lists. */
-  Decision accept(Install install, List<Member> members, Member me) {
+  Decision accept(Install install, Roster roster, Member me) {
     Terms terms =
-        new Terms(Roster.of(members), install.sequencer(), install.origins(), install.marked());
+        new Terms(roster, install.sequencer(), install.origins(), install.marked());
     check(terms, me);
     require(!install.steps().isEmpty(), "no steps");
     ViewKey key =

@@ -319,10 +319,10 @@ final class RollCall {
 
   /** Checks an install, and recomputes its key from our own leaf. Throws if either fails. */
   Installer.Decision accept(Install install, Member me) {
-    List<Member> members = install.members().applyTo(bases.held());
+    Roster roster = install.members().rosterFrom(bases.held());
     listedWeight = 0;
-    makeRoom(install.members(), members);
-    return installer.accept(install, members, me);
+    makeRoom(install.members(), roster.members());
+    return installer.accept(install, roster, me);
   }
 
   /** O9: those that a list spells out take memory, and nothing shows that they exist. */

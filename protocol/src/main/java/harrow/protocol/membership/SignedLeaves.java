@@ -116,6 +116,9 @@ final class SignedLeaves {
    */
   List<Member> goneForGood(View old) {
     know(old.id(), old.messagesDelivered());
+    if (heard.isEmpty() && station.revocations.isEmpty()) {
+      return List.of();
+    }
     List<Member> gone = new ArrayList<>();
     for (Member member : old.roster().members()) {
       if (station.revocations.covers(member.name(), member.generation())) {
@@ -167,13 +170,15 @@ final class SignedLeaves {
     firstViewUs = Math.min(firstViewUs, station.nowUs());
     others.forEach(other -> know(other.view(), other.cut()));
     know(view, MAX_MESSAGES);
-    // False ones must go, or they would travel in every later roll call.
-    Set<Long> stillListed =
-        roster.members().stream()
-            .filter(member -> leaveOf(member) != null)
-            .map(Member::incarnation)
-            .collect(Collectors.toSet());
-    heard.keySet().retainAll(stillListed);
+    if (!heard.isEmpty()) {
+      // False ones must go, or they would travel in every later roll call.
+      Set<Long> stillListed =
+          roster.members().stream()
+              .filter(member -> leaveOf(member) != null)
+              .map(Member::incarnation)
+              .collect(Collectors.toSet());
+      heard.keySet().retainAll(stillListed);
+    }
     proved.clear();
   }
 }

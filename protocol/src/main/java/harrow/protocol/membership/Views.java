@@ -288,7 +288,7 @@ final class Views {
       widestUs = station.nowUs();
     }
     station.counters.count(Counter.VIEWS);
-    List<String> labels = Roster.labels(next.roster().members());
+    List<String> labels = next.roster().labels();
 
     station.effects.emit(
         new Event.View(

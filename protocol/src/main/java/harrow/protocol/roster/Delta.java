@@ -15,10 +15,12 @@ public record Delta(long base, BitSet kept, List<Member> added) {
     for (Roster base : bases) {
       BitSet kept = new BitSet(base.size());
       List<Member> added = new ArrayList<>();
+      int next = 0;
       for (Member member : members) {
-        int index = base.indexOf(member.name());
+        int index = base.indexOf(member, next);
         if (index >= 0 && base.get(index).equals(member)) {
           kept.set(index);
+          next = index + 1;
         } else {
           added.add(member);
         }
@@ -34,11 +36,20 @@ public record Delta(long base, BitSet kept, List<Member> added) {
     if (kept.isEmpty()) {
       return added;
     }
+    List<Member> members = baseAmong(bases).select(kept);
+    members.addAll(added);
+    return members;
+  }
+
+  /** The same as a roster. Throws if they cannot make one. */
+  public Roster rosterFrom(List<Roster> bases) {
+    return (kept.isEmpty() ? Roster.EMPTY : baseAmong(bases)).keeping(kept, added);
+  }
+
+  private Roster baseAmong(List<Roster> bases) {
     for (Roster roster : bases) {
       if (roster.id() == base) {
-        List<Member> members = roster.select(kept);
-        members.addAll(added);
-        return members;
+        return roster;
       }
     }
     throw new MalformedException("a difference from an unknown roster");
