@@ -10,13 +10,15 @@ import harrow.protocol.station.Station;
 import harrow.protocol.wire.Writer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,6 +72,11 @@ final class Register {
   private long periodUs = Agenda.LONG_AGO;
   private @Nullable Consumer<String> listener;
 
+  private final Discrepancies discrepancies = new Discrepancies();
+
+  /** How many devices belong. */
+  private int belonging;
+
   private byte @Nullable [] digest;
   private long version;
 
@@ -116,13 +123,13 @@ final class Register {
   /** Takes one that has been checked, signed here, or read from this node's own disk. */
   void put(Registration registration) {
     String device = registration.device();
+    boolean belonged = belongs(device);
     signed.put(device, registration);
     station.credentials.noteInUse(registration.credential());
     arrivedUs.put(device, station.nowUs());
     sighted.computeIfPresent(device, (_, seen) -> seen.isCoveredBy(registration) ? null : seen);
     digest = null;
-    version++;
-    joinTimes.onChanged(device, latestJoin(device));
+    onChanged(device, belonged);
     if (listener != null) {
       listener.accept(device);
     }
@@ -132,10 +139,29 @@ final class Register {
     String device = sighting.credential().device();
     if (!(sighted.get(device) instanceof Sighting held
         && Arrays.equals(held.encoded(), sighting.encoded()))) {
+      boolean belonged = belongs(device);
       sighted.put(device, sighting);
-      version++;
-      joinTimes.onChanged(device, latestJoin(device));
+      onChanged(device, belonged);
     }
+  }
+
+  private void onChanged(String device, boolean belonged) {
+    version++;
+    belonging += Boolean.compare(belongs(device), belonged);
+    discrepancies.add(device);
+    joinTimes.onChanged(device, latestJoin(device));
+  }
+
+  /** Takes note of a view's members, and returns the same as {@link #witness(List)}. */
+  List<Member> witness(Roster view) {
+    BitSet places = new BitSet();
+    for (String device : discrepancies.with(view)) {
+      int place = view.indexOf(device);
+      if (place >= 0) {
+        places.set(place);
+      }
+    }
+    return witness(view.select(places));
   }
 
   /** A view lists these. Returns those that must be offered again, for want of a credential. */
@@ -293,8 +319,8 @@ final class Register {
 
   /** Returns whether there were any. */
   boolean dropRevoked() {
-    boolean found = signed.values().removeIf(each -> isRevoked(each.credential()));
-    found |= sighted.values().removeIf(each -> isRevoked(each.credential()));
+    boolean found = dropRevoked(signed, Registration::credential);
+    found |= dropRevoked(sighted, Sighting::credential);
     if (found) {
       joinTimes
           .read()
@@ -305,6 +331,18 @@ final class Register {
       version++;
     }
     return found;
+  }
+
+  private <T> boolean dropRevoked(Map<String, T> held, Function<T, CredentialName> credential) {
+    List<CredentialName> revoked =
+        held.values().stream().map(credential).filter(this::isRevoked).toList();
+    for (CredentialName each : revoked) {
+      boolean belonged = belongs(each.device());
+      held.remove(each.device());
+      belonging += Boolean.compare(belongs(each.device()), belonged);
+      discrepancies.add(each.device());
+    }
+    return !revoked.isEmpty();
   }
 
   /** A device that was issued again before its deputy's end still belongs, though it may be off. */
@@ -330,32 +368,46 @@ final class Register {
   }
 
   Absent absentFrom(Roster roster) {
-    TreeSet<String> names = new TreeSet<>();
-    int belonging = 0;
-    for (Registration each : signed.values()) {
-      belonging += each.isJoin() ? 1 : 0;
-      if (each.isJoin() && !isListed(each.credential(), roster)) {
-        names.add(each.device());
-      }
-    }
-    boolean hasUnnamed = false;
+    List<String> names = new ArrayList<>();
     List<String> unsigned = new ArrayList<>();
-    for (Sighting each : sighted.values()) {
-      if (!stands(each)) {
-        continue;
-      }
-      String device = each.credential().device();
-      belonging += hasSignedJoin(device) ? 0 : 1;
-      if (!isListed(each.credential(), roster) && !names.contains(device)) {
-        if (isUnproved(each)) {
+    boolean hasUnnamed = false;
+    for (Iterator<String> rest = discrepancies.with(roster).iterator(); rest.hasNext(); ) {
+      String device = rest.next();
+      if (signed.get(device) instanceof Registration held
+          && held.isJoin()
+          && !isListed(held.credential(), roster)) {
+        names.add(device);
+      } else if (sighted.get(device) instanceof Sighting seen
+          && stands(seen)
+          && !isListed(seen.credential(), roster)) {
+        if (isUnproved(seen)) {
           hasUnnamed = true;
         } else {
           names.add(device);
           unsigned.add(device);
         }
+      } else if (agreesOn(device, roster)) {
+        rest.remove();
       }
     }
     return new Absent(List.copyOf(names), hasUnnamed, unsigned, belonging);
+  }
+
+  /** Whether neither has news of that device for the other, whatever credentials come or go. */
+  private boolean agreesOn(String device, Roster roster) {
+    int place = roster.indexOf(device);
+    if (place < 0) {
+      return !belongs(device);
+    }
+    Member listed = roster.get(place);
+    return isKnownAsListed(listed)
+        && !(signed.get(device) instanceof Registration held
+            && held.credential().generation() > listed.generation());
+  }
+
+  /** Lets go of the roster that it was last compared with. */
+  void forgetView() {
+    discrepancies.with(Roster.EMPTY).removeIf(device -> !belongs(device));
   }
 
   /** A device that held the name before it was issued again does not stand in for this one. */

@@ -111,6 +111,7 @@ public final class RegisterExchange {
   /** The membership is over. */
   public void close() {
     register.listen(null);
+    register.forgetView();
     neighbours.values().forEach(this::noteIfUnfinished);
     crossCheck.onView(Roster.EMPTY);
   }
@@ -139,7 +140,7 @@ public final class RegisterExchange {
     unfinished.onView(decided);
     register.witnessLost(
         unwitnessed.stream().filter(each -> decided.indexOf(each.name()) < 0).toList());
-    unwitnessed = register.witness(decided.members());
+    unwitnessed = register.witness(decided);
     neighbours.values().forEach(each -> each.onView(decided));
     versionSeen = -1;
   }

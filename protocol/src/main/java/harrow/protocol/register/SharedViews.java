@@ -37,7 +37,7 @@ final class SharedViews {
         place = proved.nextClearBit(place + 1)) {
       proved.set(place, held.find(view.get(place).credential()) != null);
     }
-    return proved.cardinality() == view.size() ? view : Roster.of(view.select(proved));
+    return proved.cardinality() == view.size() ? view : view.keeping(proved, List.of());
   }
 
   boolean include(String member) {
