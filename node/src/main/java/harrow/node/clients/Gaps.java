@@ -2,10 +2,10 @@ package harrow.node.clients;
 
 import harrow.node.clients.Notice.Gap;
 import harrow.protocol.api.Event;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -22,8 +22,8 @@ final class Gaps {
 
   /** The gaps for a client that has heard both views. */
   static List<Gap> between(Event.View old, Event.View next) {
-    List<String> lost = devices(old.members(), next.members(), next.left());
-    List<String> returned = devices(next.members(), next.movedWith(), next.joined());
+    List<String> lost = devices(without(goneMembers(old, next), next.left()));
+    List<String> returned = devices(without(newcomers(next), next.joined()));
     return Stream.of(gap(next, Gap.Reason.SPLIT, lost), gap(next, Gap.Reason.MERGE, returned))
         .filter(gap -> !gap.devices().isEmpty())
         .toList();
@@ -42,23 +42,41 @@ final class Gaps {
   }
 
   static List<String> gone(Event.View old, Event.View next) {
-    return devices(old.members(), next.members(), List.of());
+    return devices(goneMembers(old, next));
+  }
+
+  /** The movers are in both views, so taking them out first leaves only what has changed. */
+  private static List<String> goneMembers(Event.View old, Event.View next) {
+    return without(without(old.members(), next.movedWith()), newcomers(next));
+  }
+
+  private static List<String> newcomers(Event.View view) {
+    return without(view.members(), view.movedWith());
   }
 
   private static Gap gap(Event.View view, Gap.Reason reason, List<String> devices) {
     return new Gap(view.group(), view.view(), reason, devices);
   }
 
-  /** The names of the members that are in neither of the other two lists. */
-  private static List<String> devices(
-      List<String> members, List<String> present, List<String> excused) {
-    if (members.equals(present)) {
-      return List.of();
+  /** Views list their members in one order, so one pass mostly does it, without a set. */
+  private static List<String> without(List<String> members, List<String> others) {
+    List<String> rest = new ArrayList<>();
+    int matched = 0;
+    for (String member : members) {
+      if (matched < others.size() && member.equals(others.get(matched))) {
+        matched++;
+      } else {
+        rest.add(member);
+      }
     }
-    Set<String> accounted = new HashSet<>(present);
-    accounted.addAll(excused);
+    if (matched < others.size() && !rest.isEmpty()) {
+      rest.removeAll(new HashSet<>(others.subList(matched, others.size())));
+    }
+    return rest;
+  }
+
+  private static List<String> devices(List<String> members) {
     return members.stream()
-        .filter(member -> !accounted.contains(member))
         .map(member -> member.substring(0, member.lastIndexOf('/')))
         .sorted()
         .toList();

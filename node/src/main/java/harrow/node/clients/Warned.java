@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The absent devices that one client knows of, because a gap has named them or it saw them go. Any
@@ -32,7 +33,10 @@ final class Warned {
   /** Those that it has seen go meanwhile, and so were not away before it came. */
   private final Set<String> met = new HashSet<>();
 
-  private boolean isNew = true;
+  /** The view at the last review. Until that changes, only time can make another gap due. */
+  private Event.@Nullable View reviewed;
+
+  private long dueUs = NEVER;
 
   void add(Collection<String> devices) {
     known.addAll(devices);
@@ -40,13 +44,17 @@ final class Warned {
   }
 
   /** Returns those of whom the client must be told now. */
+  @SuppressWarnings("ReferenceEquality")
   List<String> review(Event.View view, long nowUs) {
+    if (view == reviewed && nowUs < dueUs) {
+      return List.of();
+    }
     List<String> missing = view.absence().missing();
     Set<String> away = new HashSet<>(missing);
     known.retainAll(away);
     suspectedUs.keySet().removeIf(device -> !away.contains(device) || known.contains(device));
     boolean hasCompany = view.members().size() > 1;
-    boolean atOnce = isNew || (hasCompany && nowUs < catchesUpUntilUs);
+    boolean atOnce = reviewed == null || (hasCompany && nowUs < catchesUpUntilUs);
     List<String> due = new ArrayList<>();
     for (String device : missing) {
       if (!known.contains(device)
@@ -57,7 +65,8 @@ final class Warned {
         suspectedUs.remove(device);
       }
     }
-    isNew = false;
+    reviewed = view;
+    dueUs = suspectedUs.isEmpty() ? NEVER : Collections.min(suspectedUs.values()) + MEETING_US;
     if (nowUs >= catchesUpUntilUs) {
       met.clear();
     }
@@ -71,6 +80,6 @@ final class Warned {
 
   /** When to review again, though nothing has changed. */
   long dueUs() {
-    return suspectedUs.isEmpty() ? NEVER : Collections.min(suspectedUs.values()) + MEETING_US;
+    return dueUs;
   }
 }

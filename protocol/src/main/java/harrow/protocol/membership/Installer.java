@@ -73,8 +73,7 @@ final class Installer {
 
   /** Below the root, with the members that the install lists. */
   Decision accept(Install install, Roster roster, Member me) {
-    Terms terms =
-        new Terms(roster, install.sequencer(), install.origins(), install.marked());
+    Terms terms = new Terms(roster, install.sequencer(), install.origins(), install.marked());
     check(terms, me);
     require(!install.steps().isEmpty(), "no steps");
     ViewKey key =

@@ -130,7 +130,8 @@ public final class Roster {
 
   /** How many belong to the group, counting the member in that place in any case. */
   public int sizeWithoutVisitorsBut(int place) {
-    return (int) members().stream().filter(Member::belongs).count() + (get(place).belongs() ? 0 : 1);
+    return (int) members().stream().filter(Member::belongs).count()
+        + (get(place).belongs() ? 0 : 1);
   }
 
   public Member get(int index) {
