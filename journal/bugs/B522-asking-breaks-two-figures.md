@@ -9,6 +9,10 @@
 **`crowd-2` broke the same bar,** before that fix, in 5 draws of 24. In the three that were traced, a joiner called the roll 0.4 s after the join. It passed by 8 to 14 joiners that were still being asked about, and their second view followed at once.
 A root could wait for those only if reports told it of them, which is not built.
 
+**Fixed for a twin's slowest takeovers,** which took over 10 s in 3 of 560 at 600 ms and 2% loss. There were two causes. The twin asked a member that had dropped its session for the other twin's: the bare header was answered,
+no handshake followed, and the twin waited its full 5 s. Such a peer is now dialled, which left 2 of 800. And the one dial after the verdict could be lost, so it is now made up to three times.
+With both, none of 1,600 took over 9.5 s, and the mean broke its bar in 7 draws of 40, where it had in 24.
+
 **Tried for `merge-storm`.** The links of the last fragments come up over 3 s after the second cut. These are the means of the slowest heal, over three draws each:
 
 | version | heal | safe? |

@@ -88,6 +88,7 @@ public final class Links {
   public final PacketTrains trains;
   public final WidthProbe widthProbe;
   final HintQueue hints;
+  final DialBacks dialBacks = new DialBacks(this);
   final NetworkHealth nearHealth = new NetworkHealth();
   private final Scheduler scheduler;
   public final KeepAlive keepAlive;
@@ -209,6 +210,11 @@ public final class Links {
     }
   }
 
+  /** Dials that address although its link has a session, which the peer may have dropped. */
+  public void redial(Address address) {
+    sessions.dial(station.nowUs(), address);
+  }
+
   /** Whether the dial of that address has been answered in a way that leads to no session. */
   public boolean isInVain(Address address) {
     return sessions.isInVain(address);
@@ -291,6 +297,7 @@ public final class Links {
       due.get(i).poller.judge();
     }
     hints.poll();
+    dialBacks.poll();
     if (station.credentials.takeNewNamesakes()) {
       expelOutranked();
     }

@@ -71,7 +71,7 @@ final class Poller {
       // If it still hears us, this is how it learns that the link is one-way.
       sender.acknowledgeAtOnce();
       if (namesake != null) {
-        links.sessions.dialBack(agenda.nowUs(), namesake);
+        links.dialBacks.invite(link, namesake);
       }
     }
   }

@@ -14,6 +14,7 @@ import harrow.protocol.station.Promised;
 import harrow.protocol.station.Station;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -57,6 +58,9 @@ public final class Vetter implements Service, Vetting {
 
   /** The addresses that have answered a dial, but not yet with a whole handshake, and when. */
   private final Map<Address, Long> delayedUs = new HashMap<>();
+
+  /** For those of them that may still need a dial, when the round began that probed them. */
+  private final Map<Address, Long> probedUs = new LinkedHashMap<>();
 
   /** A merge deals with a device several times, and on a slow path those are seconds apart. */
   private final Map<Link, Long> clearedUs = new HashMap<>();
@@ -103,6 +107,23 @@ public final class Vetter implements Service, Vetting {
     clearedUs.values().removeIf(atUs -> station.nowUs() - atUs >= Promised.HEAL_US);
     askedUs.values().removeIf(this::isStale);
     delayedUs.values().removeIf(this::isStale);
+    probedUs.keySet().retainAll(delayedUs.keySet());
+    probedUs.entrySet().removeIf(peer -> settleProbe(peer.getKey(), peer.getValue()));
+  }
+
+  /**
+   * A peer that answers a bare header, and not a probe, has lost its end of the session. Only a
+   * handshake can then bring the answer that the device waits for. Returns whether that is decided.
+   */
+  private boolean settleProbe(Address peer, long sinceUs) {
+    if (!(links.at(peer) instanceof Link link) || !link.hasSession() || link.hasAnswered(sinceUs)) {
+      return true;
+    }
+    boolean isOverdue = station.agenda.due(link.answerDueUs(sinceUs, Promised.LONGEST_RTT_US));
+    if (isOverdue) {
+      links.redial(peer);
+    }
+    return isOverdue;
   }
 
   private boolean isStale(long atUs) {
@@ -139,7 +160,10 @@ public final class Vetter implements Service, Vetting {
   @Override
   public void onDelay(Address dialled) {
     Link relayed = dialled.isRelayed() ? links.at(dialled) : null;
-    delayedUs.putIfAbsent(relayed != null ? relayed.contact().address() : dialled, station.nowUs());
+    Address peer = relayed != null ? relayed.contact().address() : dialled;
+    if (delayedUs.putIfAbsent(peer, station.nowUs()) == null && !isStale(roundUs)) {
+      probedUs.put(peer, roundUs);
+    }
   }
 
   @Override
