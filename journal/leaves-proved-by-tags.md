@@ -17,3 +17,19 @@ The invariant now is that nobody speaks for another (V11). Summed tags are harde
 - A leaver that a later view may list (V14) still took a member's word on who had left, and so did not tell those. That was the same bug. It now takes only their signatures, which the answers bring.
 - An echo that never returned left the leaver waiting, and so did the lack of one pair key. It now asks those whose credentials it lacks, and everybody if the total is 1.3 s late.
 - The model first claimed that nobody seals in any view that lists the leaver. Spin refuted that. The promise is about the last view, and those for which the leaver answered from it.
+
+## Honest leaves, before and after
+
+Members leave at random times within a window, and each node stops as its leave ends. These are eight seeds on the test mesh, or two for 70 members. Times are the means of confirmed leaves.
+
+| members | leavers | one way | window | confirmed before | after | time before | after |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 18 | 1 | 280 ms | | 8 of 8 | 8 | 1.12 s | 1.12 s |
+| 18 | 12 | 280 ms | 2.4 s | 96 of 96 | 96 | 2.51 s | 2.51 s |
+| 18 | all | 280 ms | 1.8 s | 101 of 144 | 136 | 1.30 s | 1.56 s |
+| 20 | 10 | 40 ms | 0.6 s | 80 of 80 | 80 | 0.32 s | 0.32 s |
+| 20 | all | 40 ms | 0.6 s | 117 of 160 | 151 | 0.36 s | 0.45 s |
+| 70 | 60 | 40 ms | 0.6 s | 120 of 120 | 119 | 0.71 s | 0.65 s |
+| 70 | all | 40 ms | 0.2 s | 112 of 140 | 140 | 0.45 s | 0.49 s |
+
+The one leave of 120 that is now unconfirmed was not traced. A leaver cannot do without the word of one whose node has stopped, if no signature of that one reaches it.

@@ -27,15 +27,19 @@ final class DialBacks {
 
   void poll() {
     if (!invitations.isEmpty()) {
-      invitations.entrySet().removeIf(each -> !each.getKey().isDown() || each.getValue().dialsLeft == 0);
-      invitations.replaceAll((link, last) -> links.station.agenda.due(last.dueUs) ? dial(link, last.address, last.dialsLeft) : last);
+      invitations
+          .entrySet()
+          .removeIf(each -> !each.getKey().isDown() || each.getValue().dialsLeft == 0);
+      invitations.replaceAll((link, last) ->
+          links.station.agenda.due(last.dueUs) ? dial(link, last.address, last.dialsLeft) : last);
     }
   }
 
   /** A dial of an unproved address takes two round trips (S9). */
   private Invitation dial(Link link, Address address, int dialsLeft) {
     long nowUs = links.station.nowUs();
-    long dueUs = nowUs + 2 * Math.min(link.longRttUs(), Promised.LONGEST_RTT_US) + Watch.ACK_DELAY_US;
+    long dueUs =
+        nowUs + 2 * Math.min(link.longRttUs(), Promised.LONGEST_RTT_US) + Watch.ACK_DELAY_US;
     links.sessions.dialBack(nowUs, address);
     links.station.agenda.wakeAt(dueUs);
     return new Invitation(address, dueUs, dialsLeft - 1);

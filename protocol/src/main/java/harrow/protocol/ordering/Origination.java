@@ -65,7 +65,7 @@ final class Origination {
    * Repeats what may be lost, and adds the markers and objections that are due.
    *
    * @param mayAdd whether the view is still open for new entries
-   * @param owesEarlier whether sends of an earlier view wait for a proof in this one (A5)
+   * @param owesEarlier whether sends that are not in this view wait for a proof in it (A5, O5)
    */
   void poll(boolean mayAdd, boolean owesEarlier, long roundTripUs) {
     view.pending().repeat(repeatsAll, submit);

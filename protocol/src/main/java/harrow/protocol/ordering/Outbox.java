@@ -40,6 +40,8 @@ public final class Outbox {
     DEPARTURE("a member of the view may have departed"),
     SILENCE("the way to the rest of the group had fallen silent"),
     MEMBERS("the view had fewer members than min_members"),
+    ATTENDANCE(
+        "fewer than min_members of those that the view lists had shown that they were there"),
 
     WINDOW("too many earlier messages were still unconfirmed"),
     OVERLOAD("the group was offered more than its network carries"),
@@ -51,6 +53,12 @@ public final class Outbox {
       this.words = words;
     }
   }
+
+  private static final Set<Obstacle> FOR_MEMBERS =
+      EnumSet.of(Obstacle.MEMBERS, Obstacle.ATTENDANCE, Obstacle.ORDER);
+
+  /** A local member answers within this, and a count of a long line costs far less. */
+  private static final long RECOUNT_US = 20 * MS;
 
   /** A send, and the last time at which it may go out. */
   record Held(Send send, long untilUs) {
@@ -74,6 +82,10 @@ public final class Outbox {
 
     long firstExpiryUs = NEVER;
     long view;
+
+    /** When to count again who has shown itself, since no event tells this line of that. */
+    long recountUs;
+
     int weight;
 
     /** When it was last empty. */
@@ -171,10 +183,9 @@ public final class Outbox {
         || (open.silence().isOn() && line.obstacles.contains(Obstacle.SILENCE))) {
       return false;
     }
-    boolean onlyForMembers =
-        line.obstacles.stream()
-            .allMatch(each -> each == Obstacle.MEMBERS || each == Obstacle.ORDER);
+    boolean onlyForMembers = FOR_MEMBERS.containsAll(line.obstacles);
     return open.id() != line.view
+        || (line.obstacles.contains(Obstacle.ATTENDANCE) && station.agenda.due(line.recountUs))
         || (!onlyForMembers
             && open.pending().hasRoom(priority)
             && isAdmitted(requireNonNullElse(line.keptOut, line.held.element().send), open));
@@ -256,6 +267,10 @@ public final class Outbox {
       return Obstacle.DEPARTURE;
     } else if (!open.isLargeEnoughFor(send)) {
       return Obstacle.MEMBERS;
+    } else if (!line.overdraws && !open.attendance().suffices(send, entry.offeredUs())) {
+      line.recountUs = station.nowUs() + RECOUNT_US;
+      station.agenda.wakeAt(line.recountUs);
+      return Obstacle.ATTENDANCE;
     } else if (!isAdmitted(send, open) && !(line.overdraws && open.pending().mayOverdraw())) {
       return Obstacle.OVERLOAD;
     } else if (!open.pending().hasRoom(send.priority())) {

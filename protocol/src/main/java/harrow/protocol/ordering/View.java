@@ -111,6 +111,7 @@ public final class View {
   private final Origination origination;
   private final Delivery delivery;
   private final SendHold hold;
+  private final Attendance attendance;
   private final Silence silence;
 
   private Stage stage = Stage.COMING;
@@ -144,6 +145,7 @@ public final class View {
     this.key = key;
     silence = new Silence(station.agenda);
     hold = new SendHold(station.agenda);
+    attendance = new Attendance(context, roster, places, me, answeredUs);
     id = new Reader(key.commitment()).id();
     label = HexFormat.of().formatHex(key.commitment(), 0, LABEL_BYTES);
     marked.stream().forEach(place -> log.append(Entry.marker(place, 0)));
@@ -304,6 +306,10 @@ public final class View {
         <= (send.countsVisitors() ? roster.size() : roster.sizeWithoutVisitorsBut(me));
   }
 
+  Attendance attendance() {
+    return attendance;
+  }
+
   public SendHold hold() {
     return hold;
   }
@@ -320,7 +326,10 @@ public final class View {
    */
   public void poll(@Nullable Link parent, long roundTripUs) {
     admission.setRoundTrip(roundTripUs);
-    origination.poll(ending != Ending.NOW && stage == Stage.DELIVERING, owesEarlier, roundTripUs);
+    origination.poll(
+        ending != Ending.NOW && stage == Stage.DELIVERING,
+        owesEarlier || attendance.seeksProof(),
+        roundTripUs);
     if (parent != null && (flow.hasUpward() || !pending.isEmpty())) {
       parent.expect();
     }
@@ -373,6 +382,9 @@ public final class View {
     long proved = stability.verify();
     if (hold.onProved(proved)) {
       station.agenda.soon();
+    }
+    if (proved > 0) {
+      attendance.onProved();
     }
     objections.onProved(roster, proved);
     pending.settleUpTo(proved, List.of());

@@ -72,12 +72,21 @@ class OpenHolesTest {
   }
 
   @Test
-  @OpenBug(id = "B842", failsWith = "a send that waits for members")
   void aFalseRootThatListsEverybodyReleasesNoSendThatWaitsForThem() {
+    assertIsNotReleased(30_000);
+  }
+
+  @Test
+  @OpenBug(id = "B842", failsWith = "a send that waits for members")
+  void norOneWithAShortHold() {
+    assertIsNotReleased(500);
+  }
+
+  private static void assertIsNotReleased(int holdMs) {
     Usurper usurper = new Usurper();
     Mesh mesh = usurper.siege.mesh;
     int listed = listEverybody(usurper).size();
-    Send send = new Send(1, 1, new Payload(new byte[1], false), 30_000, listed);
+    Send send = new Send(1, 1, new Payload(new byte[1], false), holdMs, listed);
 
     usurper.victim.engine().send(mesh.nowUs(), GROUP, send);
     mesh.runFor(31 * SECOND);
