@@ -17,3 +17,12 @@ All now count ticks from one instant, and the lab's code is compiled fifty times
 This kernel has no `netem`.
 
 **The question for machines.** A full 32-core machine gave figures that differed by more than the gain. What does the lab cost on a core of its own, beside the tunnels? Ten machines ran both labs in turn.
+
+| 40 s of calm, three seeds | before | after |
+| --- | --- | --- |
+| the lab, % of a core | 11.8, 12.3, 11.9 | 9.0, 9.1, 7.8 |
+| the whole machine, % busy | 59, 60, 56 | 49, 50, 42 |
+| wait p99, ms | 623, 820, 345 | 590, 536, 406 |
+
+The watch gained 1.7 points, the director 0.6 and the line 0.6. **The aim was a half, and this is 28%.** The machine gained more than the lab's own time, since waking from idle is charged to no thread. None of this is Harrow's gain.
+The line still changes threads 650 times a second, because the tunnel's program takes the core at each packet that it sends. The reader is now half of the cost, at 16 µs for a delivery.
