@@ -106,6 +106,8 @@ class RelayIT {
   }
 
   private void assertTheyTalk() {
+    // One may install a first view that the other passes over, and a send in that is `partial`.
+    field.ben.sees(2);
     field.ana.sees(2);
     assertThat(field.ana.run("harrow pub ops --json hi").out()).contains("\"reached\":2");
   }

@@ -39,6 +39,9 @@ class PackageIT {
       Line sender = ana.connect().join();
       Line receiver = bo.connect().join();
       sender.awaitMembers(2);
+      for (Line line : List.of(sender, receiver)) {
+        assertThat(line.status().get("runtime").asText()).isEqualTo(System.getenv("HARROW_RUNTIME"));
+      }
       sender.send("hello");
       assertThat(receiver.await("message").get("text").asText()).isEqualTo("hello");
       sender.say("{'op':'put','group':'ops','ref':'1','key':'river','text':'high'}");
@@ -55,6 +58,7 @@ class PackageIT {
       machine.launcher = portable.resolve("bin/harrow").toString();
       Device cy = machine.device("cy").with("peer", ana.listen);
       cy.environment.put("JAVA_HOME", System.getProperty("java.home"));
+      cy.environment.put("HARROW_RUNTIME", "");
       Line latecomer = cy.start().connect().join();
       latecomer.say("{'op':'watch','group':'ops'}");
       assertThat(latecomer.await("value").get("text").asText()).isEqualTo("high");
