@@ -40,7 +40,8 @@ class PackageIT {
       Line receiver = bo.connect().join();
       sender.awaitMembers(2);
       for (Line line : List.of(sender, receiver)) {
-        assertThat(line.status().get("runtime").asText()).isEqualTo(System.getenv("HARROW_RUNTIME"));
+        assertThat(line.status().get("runtime").asText())
+            .isEqualTo(System.getenv("HARROW_RUNTIME"));
       }
       sender.send("hello");
       assertThat(receiver.await("message").get("text").asText()).isEqualTo("hello");
