@@ -185,6 +185,7 @@ public final class Engine implements Protocol {
   private final Links links;
   private final Groups groups;
   private final Directory directory;
+  private final FormerMembers formerMembers;
   private final Probes probes;
   private final BulkLinks bulk;
   private final Registrar registrar;
@@ -226,6 +227,7 @@ public final class Engine implements Protocol {
     links.budget().controller.expect(settings.uplink.isKnown() ? settings.uplink : presumed);
     groups = dispatcher.groups;
     probes = new Probes(links);
+    formerMembers = new FormerMembers(station, links, groups, peers, memory.members(), persistence::keep);
     directory =
         new Directory(
             station,
@@ -429,6 +431,7 @@ public final class Engine implements Protocol {
   private void followGroups() {
     bulk.fillLinks();
     probes.poll();
+    formerMembers.poll();
     registrar.save();
     if (persistence.isDue()) {
       remember();

@@ -1,5 +1,6 @@
 package harrow.protocol;
 
+import harrow.protocol.api.Whereabouts;
 import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.protocol.api.Address;
@@ -19,7 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** What a node keeps for its next run: a few peers to start from, and the revocations. */
+/** What a node keeps for its next run: a few peers to start from, former members, and the revocations. */
 final class Persistence {
   private static final int PEERS_REMEMBERED = 12;
 
@@ -74,6 +75,11 @@ final class Persistence {
     station.effects.remember(memory);
   }
 
+  void keep(List<Whereabouts> members) {
+    memory = memory.withMembers(members);
+    station.effects.remember(memory);
+  }
+
   /** What an earlier run measured of the uplink. */
   UplinkRate uplinkRate() {
     return memory.uplinkRate() > 0
@@ -124,7 +130,7 @@ final class Persistence {
     List<byte[]> statements = new ArrayList<>(station.revocations.statements());
     statements.addAll(foreign);
     long rate = rateToKeep(links.budget().uplinkRate());
-    Memory latest = new Memory(kept, statements, names, memory.tables(), rate);
+    Memory latest = new Memory(kept, statements, names, memory.tables(), rate, memory.members());
     if (!memory.peers().containsAll(kept)
         || rate != memory.uplinkRate()
         || !memory.names().equals(names)

@@ -1,5 +1,6 @@
 package harrow.node.state;
 
+import harrow.protocol.api.Whereabouts;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import harrow.node.udp.Addresses;
@@ -16,6 +17,7 @@ import java.util.function.Consumer;
 public final class MemoryFormat {
   private static final String PEER = "peer ";
   private static final String NAME = "name ";
+  private static final String MEMBER = "member ";
   private static final String REVOCATION = "revocation ";
 
   /** Version 1 of this line gives bytes a second. */
@@ -37,6 +39,10 @@ public final class MemoryFormat {
     if (memory.uplinkRate() > 0) {
       text.append(UPLINK).append(Math.min(memory.uplinkRate(), Integer.MAX_VALUE)).append('\n');
     }
+    for (Whereabouts member : memory.members()) {
+      text.append(MEMBER).append(member.name()).append(' ').append(member.address());
+      text.append(member.local() == null ? "" : " " + member.local()).append('\n');
+    }
     return text.toString().getBytes(US_ASCII);
   }
 
@@ -45,6 +51,7 @@ public final class MemoryFormat {
     List<Address> peers = new ArrayList<>();
     List<byte[]> revocations = new ArrayList<>();
     Map<Address, String> names = new HashMap<>();
+    List<Whereabouts> members = new ArrayList<>();
     int uplinkRate = 0;
     int damaged = 0;
     for (String line : (Iterable<String>) new String(bytes, US_ASCII).lines()::iterator) {
@@ -55,6 +62,11 @@ public final class MemoryFormat {
             && line.split(" ", -1) instanceof String[] words
             && words.length == 3) {
           names.put(Addresses.parse(words[1]), words[2]);
+        } else if (line.startsWith(MEMBER)
+            && line.split(" ", -1) instanceof String[] words
+            && (words.length == 3 || words.length == 4)) {
+          Address local = words.length == 4 ? Addresses.parse(words[3]) : null;
+          members.add(new Whereabouts.Saved(words[1], Addresses.parse(words[2]), local));
         } else if (line.startsWith(REVOCATION)) {
           revocations.add(Base64.getDecoder().decode(line.substring(REVOCATION.length())));
         } else if (line.startsWith(UPLINK)) {
@@ -70,6 +82,6 @@ public final class MemoryFormat {
       warn.accept("ignored " + damaged + " damaged lines in the state directory");
     }
     return new Memory(List.copyOf(peers), List.copyOf(revocations), names)
-        .withUplinkRate(uplinkRate);
+        .withUplinkRate(uplinkRate).withMembers(List.copyOf(members));
   }
 }

@@ -1,5 +1,6 @@
 package harrow.node.state;
 
+import harrow.protocol.api.Whereabouts;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -142,6 +143,7 @@ public final class StateDirectory implements Closeable {
     Set<Address> peers = new LinkedHashSet<>();
     Map<ByteBuffer, byte[]> revocations = new LinkedHashMap<>();
     Map<Address, String> names = new LinkedHashMap<>();
+    Map<String, Whereabouts> members = new LinkedHashMap<>();
     long uplinkRate = 0;
     List<Path> sources = Aside.with(file);
     for (Path source : sources) {
@@ -152,6 +154,7 @@ public final class StateDirectory implements Closeable {
         uplinkRate = source.equals(file) ? memory.uplinkRate() : uplinkRate;
         peers.addAll(memory.peers());
         memory.names().forEach(names::putIfAbsent);
+        memory.members().forEach(each -> members.putIfAbsent(each.name(), each));
         memory
             .revocations()
             .forEach(statement -> revocations.put(ByteBuffer.wrap(statement), statement));
@@ -171,7 +174,7 @@ public final class StateDirectory implements Closeable {
     copies.forEach(statement -> revocations.put(ByteBuffer.wrap(statement), statement));
     Memory merged =
         new Memory(List.copyOf(peers), List.copyOf(revocations.values()), names)
-            .withUplinkRate(uplinkRate);
+            .withUplinkRate(uplinkRate).withMembers(List.copyOf(members.values()));
     latest = merged;
     savedRevocations = merged.revocations();
     if (sources.size() > 1 || revocations.size() > inState) {

@@ -1,5 +1,10 @@
 package harrow.node.udp;
 
+import java.util.Map;
+import java.util.TreeMap;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.LocalNetwork;
 import java.io.IOException;
@@ -23,8 +28,8 @@ import java.util.Optional;
 public final class Interfaces implements AutoCloseable {
   private static final Duration GAP = Duration.ofSeconds(2);
 
-  /** Overflow leaves the rest out. */
-  private static final int MAX_NETWORKS = 8;
+  /** Of networks, and of links. Each costs a small packet a try. Overflow drops the least likely. */
+  static final int MAX_NETWORKS = 256;
 
   /** A longer prefix leaves no broadcast address. */
   private static final int MAX_PREFIX_BITS = 30;
@@ -38,6 +43,7 @@ public final class Interfaces implements AutoCloseable {
       Thread.ofPlatform().name("interfaces").daemon().unstarted(this::run);
   private volatile List<LocalNetwork> networks = List.of();
   private volatile List<NetworkInterface> links = List.of();
+  private volatile Map<Address, List<Address>> ambiguous = Map.of();
 
   /** A socket that is bound to one address hears no broadcast, and knows its address. */
   public Interfaces(Address listen) {
@@ -64,7 +70,7 @@ public final class Interfaces implements AutoCloseable {
     }
   }
 
-  /** That of the default route comes first. */
+  /** That of the default route comes first, and then the others by {@link Likelihood}. */
   public List<LocalNetwork> networks() {
     return networks;
   }
@@ -72,6 +78,14 @@ public final class Interfaces implements AutoCloseable {
   /** The interfaces on which a link-local address may be. */
   List<NetworkInterface> links() {
     return links;
+  }
+
+  /**
+   * This machine's addresses on the networks that have that broadcast address, if there are several,
+   * as where no interface has had an answer from DHCP. The kernel would choose only one of them.
+   */
+  List<Address> sourcesOf(Address broadcast) {
+    return ambiguous.getOrDefault(broadcast, List.of());
   }
 
   @Override
@@ -91,30 +105,68 @@ public final class Interfaces implements AutoCloseable {
   }
 
   private void look() {
-    links = hasV6 ? Zones.present() : List.of();
-    List<InterfaceAddress> found = new ArrayList<>();
+    List<NetworkInterface> up;
     try {
-      for (NetworkInterface each : Collections.list(NetworkInterface.getNetworkInterfaces())) {
-        if (each.isUp() && !each.isLoopback() && !each.isPointToPoint()) {
-          found.addAll(each.getInterfaceAddresses());
-        }
-      }
+      up = likeliestFirst();
     } catch (IOException _) {
-      // An interface went away meanwhile, or there is none. The next look will tell.
+      // There is none, or no descriptor to ask with. The next look will tell.
       return;
     }
+    links = hasV6 ? up.stream().filter(Zones::isOne).toList() : List.of();
     Optional<InetAddress> outward = sourceFor(new InetSocketAddress(ELSEWHERE, port));
     networks =
-        found.stream()
+        up.stream()
+            .filter(Interfaces::carriesBroadcasts)
+            .flatMap(each -> each.getInterfaceAddresses().stream())
             .filter(each -> each.getAddress() instanceof Inet4Address)
             .filter(each -> each.getNetworkPrefixLength() <= MAX_PREFIX_BITS)
             .sorted(Comparator.comparing(each -> !outward.equals(Optional.of(each.getAddress()))))
-            .limit(MAX_NETWORKS)
             .map(each ->
                 new LocalNetwork(
                     Address.of(each.getAddress().getAddress(), port),
                     each.getNetworkPrefixLength()))
+            .distinct()
+            .limit(MAX_NETWORKS)
             .toList();
+    Map<Address, List<Address>> sources =
+        networks.stream()
+            .collect(groupingBy(LocalNetwork::broadcast, mapping(LocalNetwork::address, toList())));
+    sources.values().removeIf(addresses -> addresses.size() == 1);
+    ambiguous = Map.copyOf(sources);
+  }
+
+  private static List<NetworkInterface> likeliestFirst() throws IOException {
+    List<NetworkInterface> up =
+        NetworkInterface.networkInterfaces()
+            .filter(Interfaces::isUp)
+            .sorted(Comparator.comparing(NetworkInterface::getIndex))
+            .toList();
+    // Sysfs is read once for each, since its counts may change during a sort.
+    return up.stream()
+        .collect(
+            groupingBy(
+                each -> Likelihood.of(Likelihood.SYSFS, each.getName()), TreeMap::new, toList()))
+        .values()
+        .stream()
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  /** A container's interface may go away at any moment, which must not hide the others. */
+  private static boolean isUp(NetworkInterface each) {
+    try {
+      return each.isUp();
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private static boolean carriesBroadcasts(NetworkInterface each) {
+    try {
+      return !each.isLoopback() && !each.isPointToPoint();
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   /** The address from which the kernel would send there. Nothing is sent. */

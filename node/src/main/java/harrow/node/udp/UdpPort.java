@@ -1,5 +1,6 @@
 package harrow.node.udp;
 
+import harrow.protocol.directory.Knocker;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Protocol;
 import harrow.protocol.station.Promised;
@@ -35,6 +36,8 @@ public final class UdpPort implements Closeable {
    */
   private static final boolean SEGMENTS = Boolean.getBoolean("harrow.gso");
 
+  private static final int LIMITED_BROADCAST = 0xffffffff;
+
   private final DatagramChannel channel;
   private final SelectionKey key;
   private final Receiver receiver;
@@ -43,7 +46,8 @@ public final class UdpPort implements Closeable {
   private final UsualWay usualWay = new UsualWay();
   private final PacketTrain train = new PacketTrain(usualWay);
   private final ReturnPaths paths = new ReturnPaths(UdpPort::usualSource, UdpPort::nowUs);
-  private final Function<Address, List<Integer>> zonesOf;
+  private final Zones zones;
+  private final Interfaces interfaces;
   private final SendFailures failures;
   private final boolean everywhere;
   private final @Nullable Overflows overflows;
@@ -59,12 +63,14 @@ public final class UdpPort implements Closeable {
       SendingSocket.Opener opener,
       SelectionKey key,
       boolean everywhere,
-      Function<Address, List<Integer>> zonesOf,
+      Zones zones,
+      Interfaces interfaces,
       Consumer<String> warn) {
     this.key = key;
     this.channel = channel;
     this.everywhere = everywhere;
-    this.zonesOf = zonesOf;
+    this.zones = zones;
+    this.interfaces = interfaces;
     failures = new SendFailures(warn, UdpPort::nowUs);
     Optional<Integer> socket = Linux.descriptorOf(channel);
     receiver = socket.isPresent() ? new BatchReceiver(socket.get()) : new ChannelReceiver(channel);
@@ -104,7 +110,7 @@ public final class UdpPort implements Closeable {
         () -> open(listen),
         channel.register(selector, SelectionKey.OP_READ),
         listen.isWildcard(),
-        peer -> zones.indexesFor(peer, interfaces.links()),
+        zones, interfaces,
         warn);
   }
 
@@ -154,14 +160,32 @@ public final class UdpPort implements Closeable {
     // The kernel's own choice also stands in for a return path that is gone, or in doubt.
     if (everywhere && Zones.needsOne(to)) {
       out.clear().put(bytes, 0, length).flip();
-      List<Integer> zones = zonesOf.apply(to);
-      zones.forEach(zone -> transmit(to, zone));
-      if (zones.isEmpty()) {
+      List<Integer> indexes = zones.indexesFor(to, interfaces.links());
+      indexes.forEach(zone -> transmit(to, zone));
+      if (indexes.isEmpty()) {
         failures.note(to, "its interface is down, or has no IPv6");
       }
+    } else if (Knocker.isKnock(bytes, length)) {
+      broadcast(to, bytes, length);
     } else if (SEGMENTS) {
       train.add(to, bytes, length);
     } else {
+      usualWay.send(to, bytes, 0, length);
+    }
+  }
+
+  /**
+   * Only for the limited broadcast address does the kernel choose the interface by the source. A
+   * knock's tag covers its source, so the copies from the other addresses are ignored.
+   */
+  private void broadcast(Address to, byte[] bytes, int length) {
+    boolean sent = false;
+    if (openSender() instanceof NativeSender open) {
+      for (Address source : interfaces.sourcesOf(to)) {
+        sent |= open.sendFrom(source, 0, Address.v4(LIMITED_BROADCAST, to.port()), bytes, length);
+      }
+    }
+    if (!sent) {
       usualWay.send(to, bytes, 0, length);
     }
   }

@@ -13,9 +13,6 @@ import java.util.Map;
  * means nothing on another machine (RFC 4007), so the protocol's addresses have none.
  */
 public record Zones(Map<Address, String> named) {
-  /** Overflow leaves the rest out, so that a host of many containers does not dial on them all. */
-  private static final int MAX_INTERFACES = 8;
-
   /** From addresses as a person gave them. */
   public static Zones in(List<String> addresses) {
     Map<Address, String> named = new HashMap<>();
@@ -30,14 +27,14 @@ public record Zones(Map<Address, String> named) {
     return address.high() >>> 54 == 0xfe80 >>> 6;
   }
 
+  static boolean isOne(NetworkInterface each) {
+    return each.inetAddresses().anyMatch(ip -> ip instanceof Inet6Address && ip.isLinkLocalAddress());
+  }
+
   /** The interfaces that have a link-local IPv6 address now. */
   static List<NetworkInterface> present() {
     try {
-      return NetworkInterface.networkInterfaces()
-          .filter(each ->
-              each.inetAddresses()
-                  .anyMatch(ip -> ip instanceof Inet6Address && ip.isLinkLocalAddress()))
-          .toList();
+      return NetworkInterface.networkInterfaces().filter(Zones::isOne).toList();
     } catch (IOException noneAtAll) {
       return List.of();
     }
@@ -59,8 +56,7 @@ public record Zones(Map<Address, String> named) {
         .filter(each ->
             zone == null || zone.equals(each.getName()) || zone.equals("" + each.getIndex()))
         .map(NetworkInterface::getIndex)
-        .sorted()
-        .limit(MAX_INTERFACES)
+        .limit(Interfaces.MAX_NETWORKS)
         .toList();
   }
 }

@@ -11,13 +11,14 @@ import java.util.Map;
  * @param tables the records of each group's register, and the credentials that have been learned.
  *     The disk may hand back records that have since been replaced, ahead of what replaced them.
  * @param uplinkRate the bytes a second that the site's uplink was measured to carry, or 0
+ * @param members where views last listed each device, the latest first (D13)
  */
 public record Memory(
     List<Address> peers,
     List<byte[]> revocations,
     Map<Address, String> names,
     Map<String, List<byte[]>> tables,
-    long uplinkRate) {
+    long uplinkRate, List<Whereabouts> members) {
   public static final Memory EMPTY = new Memory(List.of(), List.of());
 
   public Memory(List<Address> peers, List<byte[]> revocations) {
@@ -25,18 +26,22 @@ public record Memory(
   }
 
   public Memory(List<Address> peers, List<byte[]> revocations, Map<Address, String> names) {
-    this(peers, revocations, names, Map.of(), 0);
+    this(peers, revocations, names, Map.of(), 0, List.of());
   }
 
   public Memory withPeers(List<Address> others) {
-    return new Memory(others, revocations, names, tables, uplinkRate);
+    return new Memory(others, revocations, names, tables, uplinkRate, members);
   }
 
   public Memory withTables(Map<String, List<byte[]>> others) {
-    return new Memory(peers, revocations, names, others, uplinkRate);
+    return new Memory(peers, revocations, names, others, uplinkRate, members);
   }
 
   public Memory withUplinkRate(long other) {
-    return new Memory(peers, revocations, names, tables, other);
+    return new Memory(peers, revocations, names, tables, other, members);
+  }
+
+  public Memory withMembers(List<Whereabouts> others) {
+    return new Memory(peers, revocations, names, tables, uplinkRate, others);
   }
 }

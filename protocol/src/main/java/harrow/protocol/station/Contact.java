@@ -1,5 +1,6 @@
 package harrow.protocol.station;
 
+import harrow.protocol.api.Whereabouts;
 import harrow.crypto.Names;
 import harrow.protocol.api.Address;
 import harrow.protocol.wire.MalformedException;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param twoNetworks whether peers see it at both, so that either may be the one to dial
  */
 public record Contact(
-    String name, String site, Address address, @Nullable Address local, boolean twoNetworks) {
+    String name, String site, Address address, @Nullable Address local, boolean twoNetworks) implements Whereabouts {
   /** No address begins with it, so a contact without a local address is none the longer. */
   private static final int LOCAL_FOLLOWS = 0;
 
