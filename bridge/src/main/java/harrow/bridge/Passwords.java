@@ -84,6 +84,10 @@ public final class Passwords {
     return MARGIN.matcher(text).replaceAll("");
   }
 
+  public boolean admitNobody() {
+    return byUser != null && byUser.isEmpty() && !anonymous;
+  }
+
   /** Returns the name if the file has it, and otherwise an empty one. */
   String listed(@Nullable String user) {
     return user != null && byUser != null && byUser.containsKey(user) ? user : "";

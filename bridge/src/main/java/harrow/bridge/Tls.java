@@ -1,5 +1,16 @@
 package harrow.bridge;
 
+import java.util.List;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Collections;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.security.cert.X509Certificate;
+import java.security.cert.CertificateFactory;
+import java.security.cert.CertificateException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.channel.Channel;
@@ -16,6 +27,11 @@ import java.util.stream.Collectors;
 public final class Tls {
   /** More flights than any handshake has. */
   private static final int FLIGHTS = 8;
+
+  /** RFC 5280's serverAuth and anyExtendedKeyUsage. */
+  private static final List<String> SERVER_USES = List.of("1.3.6.1.5.5.7.3.1", "2.5.29.37.0");
+
+  private static final Pattern CERTIFICATE = Pattern.compile("BEGIN [A-Z0-9 ]*CERTIFICATE-+([^-]+)-");
 
   private final SslContext context;
 
@@ -40,6 +56,48 @@ public final class Tls {
     } catch (IllegalArgumentException e) {
       throw new IOException("they are not a PEM certificate and its key: " + e.getMessage(), e);
     }
+  }
+
+  /** Why a client that checks that chain at that time would refuse it, whatever it trusts. */
+  public static List<String> flaws(String chain, Instant now) throws IOException {
+    List<String> flaws = new ArrayList<>();
+    try {
+      List<X509Certificate> all = certificates(chain);
+      for (X509Certificate each : all) {
+        String subject = each.getSubjectX500Principal().getName();
+        Instant from = each.getNotBefore().toInstant();
+        Instant until = each.getNotAfter().toInstant();
+        if (now.isBefore(from) || now.isAfter(until)) {
+          flaws.add(
+              "%s is valid from %s to %s, and this machine's clock says %s"
+                  .formatted(subject, from, until, now.truncatedTo(ChronoUnit.SECONDS)));
+        }
+      }
+      if (all.getFirst().getSubjectAlternativeNames() == null) {
+        flaws.add("it names no host in a subjectAltName, which browsers and many libraries require");
+      }
+      if (all.getFirst().getExtendedKeyUsage() instanceof List<String> uses
+          && Collections.disjoint(uses, SERVER_USES)) {
+        flaws.add("its extendedKeyUsage lacks serverAuth");
+      }
+    } catch (CertificateException e) {
+      throw new IOException("the certificate cannot be read: " + e.getMessage(), e);
+    }
+    return flaws;
+  }
+
+  /** The text may hold the key too. */
+  private static List<X509Certificate> certificates(String chain) throws CertificateException {
+    CertificateFactory factory = CertificateFactory.getInstance("X.509");
+    List<X509Certificate> all = new ArrayList<>();
+    for (Matcher each = CERTIFICATE.matcher(chain); each.find(); ) {
+      byte[] der = Base64.getMimeDecoder().decode(each.group(1));
+      all.add((X509Certificate) factory.generateCertificate(new ByteArrayInputStream(der)));
+    }
+    if (all.isEmpty()) {
+      throw new CertificateException("there is none");
+    }
+    return all;
   }
 
   /** The JDK takes a key that is not its certificate's, and then every handshake would fail. */

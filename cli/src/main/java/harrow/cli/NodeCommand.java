@@ -1,5 +1,7 @@
 package harrow.cli;
 
+import harrow.node.Preflight;
+import harrow.node.settings.Source;
 import harrow.crypto.Suites;
 import harrow.node.Log;
 import harrow.node.Node;
@@ -151,7 +153,7 @@ final class NodeCommand implements Callable<Integer> {
       description = "A TOML file of these settings. Flags override it.")
   private @Nullable Path config;
 
-  @Option(names = "--check", description = "Check the settings and credentials, and exit.")
+  @Option(names = "--check", description = "Refuse what a start would refuse, and exit.")
   private boolean check;
 
   @Override
@@ -181,18 +183,17 @@ final class NodeCommand implements Callable<Integer> {
             metered,
             showGrants,
             keepChat);
-    Settings settings = Settings.check(config == null ? flags : flags.or(ConfigFile.read(config)));
+    Source source = Source.read(flags, config);
+    Settings settings = Settings.check(source.options());
     settings.checkPeerFamilies(log::warn);
-    if (Suites.isFallback()) {
-      log.warn("libsodium did not load, so much slower Java code stands in: install libsodium");
-    }
+    Preflight.troubles(settings).forEach(trouble -> log.warn(trouble.text()));
     if (check) {
-      settings.checkPeerNames(log::warn);
+      Preflight.check(settings, abandonStore, log::warn);
       System.out.printf(
           "ok: %s would listen on %s, with its socket at %s and its state in %s%n",
           settings.identity().name(), settings.listen(), settings.socket(), settings.state());
     } else {
-      Node.run(settings, abandonStore, log);
+      Node.run(settings, source, abandonStore, log);
     }
     return 0;
   }

@@ -1,5 +1,6 @@
 package harrow.cli;
 
+import harrow.cli.front.Words;
 import harrow.cli.front.NodeOption;
 import harrow.client.Client;
 import java.io.IOException;
@@ -11,9 +12,10 @@ import picocli.CommandLine.Mixin;
 /** {@code harrow reload}. */
 @Command(
     name = "reload",
-    header = "Have the running node take a wider credential.",
+    header = "Have the running node take a wider credential, and added groups.",
     description = {
       "The node reads its credential again, as `harrow ca grant` has rewritten it.",
+      "It joins the groups that its settings file now names, and says what needs a restart.",
       "Its clients and the groups that it is in notice nothing."
     })
 final class ReloadCommand implements Callable<Integer> {
@@ -27,6 +29,9 @@ final class ReloadCommand implements Callable<Integer> {
           client.node()
               + " may join "
               + (grants.isEmpty() ? "no group" : String.join(", ", grants)));
+      NodeOption.await(client.status()).troubles().stream()
+          .filter(trouble -> trouble.cause().equals("settings"))
+          .forEach(trouble -> System.err.println("warning: " + Words.plain(trouble.text())));
     }
     return 0;
   }

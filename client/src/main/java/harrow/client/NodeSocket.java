@@ -56,8 +56,18 @@ public final class NodeSocket {
   }
 
   private static Path inTmp() {
-    String user = System.getenv().getOrDefault("USER", System.getProperty("user.name"));
+    String user = System.getenv().getOrDefault("USER", account());
     return Path.of("/tmp/harrow-" + user, "harrow.sock");
+  }
+
+  /** An account that has no name, as in a container, goes by its number. */
+  private static String account() {
+    String name = System.getProperty("user.name");
+    try {
+      return name.equals("?") ? Files.getOwner(Path.of("/proc/self")).getName() : name;
+    } catch (IOException _) {
+      return name;
+    }
   }
 
   /**
@@ -76,7 +86,7 @@ public final class NodeSocket {
       throw new IOException(Connection.noNodeAt(socket), e);
     }
     String owner = found.owner().getName();
-    if (!(owner.equals(System.getProperty("user.name")) || owner.equals(System.getenv("USER")))
+    if (!(owner.equals(account()) || owner.equals(System.getenv("USER")))
         || !PosixFilePermissions.fromString("rwxr-xr-x").containsAll(found.permissions())) {
       throw new IOException(
           directory

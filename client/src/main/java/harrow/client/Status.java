@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  *     credential's generation
  * @param informed peers that have confirmed that they hold every revocation handed to it
  * @param overruled groups in which its last join or leave, of an earlier run, has not taken effect
+ * @param troubles what is wrong on its own machine
  */
 public record Status(
     String node,
@@ -39,8 +40,9 @@ public record Status(
     List<String> informed,
     Map<String, Long> counters,
     List<Disk> stores,
-    List<String> overruled) {
-  /** One with nothing overruled. */
+    List<String> overruled,
+    List<Trouble> troubles) {
+  /** One with nothing overruled, and no troubles. */
   public Status(
       String node,
       String site,
@@ -76,8 +78,18 @@ public record Status(
         informed,
         counters,
         stores,
+        List.of(),
         List.of());
   }
+
+  /**
+   * Something on the node's machine that it runs in spite of.
+   *
+   * @param cause {@code cipher}, {@code buffer}, {@code firewall}, {@code send}, {@code listen},
+   *     {@code metrics}, {@code state} or {@code settings}
+   * @param peer the one address that it keeps the node from, or empty
+   */
+  public record Trouble(String cause, String peer, String text) {}
 
   /**
    * What the node's disk holds of one group.

@@ -156,7 +156,12 @@ final class Wire {
         texts(json, "informed"),
         Collections.unmodifiableMap(counters),
         list(json, "stores", KeptWire::disk),
-        texts(json, "overruled"));
+        texts(json, "overruled"),
+        list(json, "troubles", Wire::trouble));
+  }
+
+  private static Status.Trouble trouble(JsonNode json) {
+    return new Status.Trouble(text(json, "cause"), text(json, "peer"), text(json, "text"));
   }
 
   private static Map<String, Integer> generations(JsonNode json, String field) {

@@ -1,5 +1,7 @@
 package harrow.crypto;
 
+import java.util.Optional;
+
 /**
  * Chooses how this process computes the cipher suite: with libsodium where it loads, and otherwise,
  * or under {@code -Dharrow.crypto=java}, in Java. The two talk to each other.
@@ -22,6 +24,17 @@ public final class Suites {
    */
   public static void exercise() {
     Suite.ACTIVE.x25519Base(new byte[Suite.KEY_BYTES]);
+  }
+
+  /** Says so if slower code stands in for libsodium's, although nobody asked for that. */
+  public static Optional<String> slowness() {
+    if (isFallback()) {
+      return Optional.of("libsodium did not load, so much slower Java code stands in: install libsodium");
+    }
+    return Optional.of(
+            "libsodium has no AES-GCM here, so Java's stands in, at about three times the processor time:"
+                + " the processor lacks AES instructions, or on arm64 libsodium is older than 1.0.19")
+        .filter(_ -> active().equals(SodiumSuite.WITHOUT_AES));
   }
 
   private static boolean isJavaAskedFor() {

@@ -1,5 +1,12 @@
 package harrow.node;
 
+import harrow.node.trouble.Trouble;
+import harrow.node.trouble.OptionalParts;
+import harrow.node.settings.Source;
+import harrow.node.state.NamedGroups;
+import harrow.node.udp.Addresses;
+import java.time.Duration;
+import java.util.function.Supplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import harrow.crypto.BundleFiles;
@@ -40,6 +47,9 @@ import java.util.stream.Stream;
 
 /** Puts a node together, runs it until the process is told to end, and takes it apart. */
 public final class Node {
+  /** As often as the interfaces are looked at. */
+  private static final Duration RETRY = Duration.ofSeconds(2);
+
   private Node() {}
 
   /**
@@ -49,15 +59,15 @@ public final class Node {
    * @throws IOException if it cannot start, with one line that says why
    * @throws IllegalStateException if an invariant broke, after which nothing more was sent
    */
-  public static void run(Settings settings, boolean abandonsStore, Log log) throws IOException {
+  public static void run(Settings settings, Source source, boolean abandonsStore, Log log) throws IOException {
     try (Termination termination = Termination.install()) {
       warmUp(new EarlierRuns(settings.state(), settings.spares()));
-      run(settings, abandonsStore, log, termination);
+      run(settings, source, abandonsStore, log, termination);
     }
   }
 
   private static void run(
-      Settings settings, boolean abandonsStore, Log log, Termination termination)
+      Settings settings, Source source, boolean abandonsStore, Log log, Termination termination)
       throws IOException {
     Clock clock = new Clock();
     CompletableFuture<Loop> running = new CompletableFuture<>();
@@ -82,9 +92,6 @@ public final class Node {
           Stream.concat(settings.peers().stream(), names.first().stream())
               .filter(peer -> isAnother(peer, settings))
               .toList();
-      if (settings.relay()) {
-        listenForTcp(tcp, settings, log);
-      }
       Switchboard switchboard =
           new Switchboard(
               listeners ->
@@ -109,20 +116,33 @@ public final class Node {
       OwnCredential credential =
           new OwnCredential(
               settings, switchboard.protocol(), store, work -> running.join().submit(work), log);
-      switchboard.reloadWith(credential);
-      for (String group : settings.groups()) {
-        switchboard.stayIn(clock.nowUs(), group);
-      }
+      OwnSettings own =
+          new OwnSettings(
+              source,
+              new NamedGroups(settings.state(), log::warn),
+              switchboard,
+              credential,
+              work -> running.join().submit(work),
+              log);
+      switchboard.reloadWith(own);
+      own.start(clock.nowUs());
+      OptionalParts parts = new OptionalParts(RETRY, log::warn, log::info);
+      Supplier<List<Trouble>> troubles =
+          () ->
+              Stream.of(Preflight.troubles(settings), parts.troubles(), own.troubles(), udp.troubles())
+                  .flatMap(List::stream)
+                  .toList();
       try (ClientSocket clients =
           new ClientSocket(
               settings.socket(),
               selector,
               switchboard,
-              self(settings, credential, clock),
+              self(settings, credential, clock, troubles),
               log::warn)) {
         Loop loop = new Loop(selector, udp, clients, switchboard, clock);
         running.complete(loop);
-        try (Closeable metrics = metrics(settings, loop, switchboard, clients, udp)) {
+        try (parts) {
+          start(parts, settings, tcp, () -> read(loop, switchboard, clients, udp));
           termination.onSignal(() -> {
             loop.submit(clients::stop);
             state.hurry();
@@ -143,7 +163,7 @@ public final class Node {
             if (!clients.hasStopped()) {
               log.info("stopping once clients have read the rest: clients=" + clients.clients());
               tcp.close();
-              makeWay(udp, state, metrics);
+              makeWay(udp, state, parts);
             }
             loop.finish(termination::prolong);
           } catch (RuntimeException e) {
@@ -201,17 +221,27 @@ public final class Node {
     return engine;
   }
 
-  /** Most devices need only UDP, so a relay runs even if it cannot have a TCP port. */
-  private static void listenForTcp(TcpPort tcp, Settings settings, Log log) {
-    for (Address at : settings.listen().overTcp()) {
-      try {
-        tcp.listen(at);
-      } catch (IOException e) {
-        log.warn(
-            "cannot listen on %s, which devices without UDP may need: %s"
-                .formatted(at, e.getMessage()));
-      }
+  private static void start(
+      OptionalParts parts, Settings settings, TcpPort tcp, Supplier<MetricsServer.Reading> node) {
+    // The port is bound already, and works from the moment that its address is there.
+    parts.add(
+        Trouble.Cause.LISTEN,
+        false,
+        () -> {
+          Interfaces.require(settings.listen());
+          return () -> {};
+        });
+    if (settings.relay()) {
+      // Most devices need only UDP.
+      settings.listen().overTcp().forEach(at -> parts.add(Trouble.Cause.LISTEN, false, () -> tcp.listen(at)));
     }
+    settings
+        .metrics()
+        .ifPresent(at ->
+            parts.add(
+                Trouble.Cause.METRICS,
+                Addresses.isName(at),
+                () -> MetricsServer.start(Settings.local(at), node)));
   }
 
   /** A {@link Clock} serves one thread, so the store has its own. */
@@ -260,7 +290,7 @@ public final class Node {
   }
 
   /** One slow client must not keep the next node from starting. */
-  private static void makeWay(UdpPort udp, StateDirectory state, Closeable metrics)
+  private static void makeWay(UdpPort udp, StateDirectory state, Closeable parts)
       throws IOException {
     udp.close();
     state.release();
@@ -269,40 +299,32 @@ public final class Node {
         .daemon()
         .start(
             new FutureTask<>(() -> {
-              metrics.close();
+              parts.close();
               return true;
             }));
   }
 
-  private static Closeable metrics(
-      Settings settings, Loop loop, Switchboard switchboard, ClientSocket clients, UdpPort udp)
-      throws IOException {
-    if (settings.metrics().isEmpty()) {
-      return () -> {};
-    }
-    return MetricsServer.start(
-        settings.metrics().get(),
-        () -> {
-          CompletableFuture<MetricsServer.Reading> reading = new CompletableFuture<>();
-          loop.submit(nowUs ->
-              reading.complete(
-                  new MetricsServer.Reading(
-                      switchboard.protocol().status(nowUs),
-                      clients.clients(),
-                      udp.unsent(),
-                      udp.unread(),
-                      switchboard.stores())));
-          return reading.join();
-        });
+  private static MetricsServer.Reading read(
+      Loop loop, Switchboard switchboard, ClientSocket clients, UdpPort udp) {
+    CompletableFuture<MetricsServer.Reading> reading = new CompletableFuture<>();
+    loop.submit(nowUs ->
+        reading.complete(
+            new MetricsServer.Reading(
+                switchboard.protocol().status(nowUs),
+                clients.clients(),
+                udp.unsent(),
+                udp.unread(),
+                switchboard.stores())));
+    return reading.join();
   }
 
-  private static Self self(Settings settings, OwnCredential credential, Clock clock) {
+  private static Self self(Settings settings, OwnCredential credential, Clock clock, Supplier<List<Trouble>> troubles) {
     Identity identity = settings.identity();
     return new Self(
         identity.name(),
         settings.listen(),
         identity.authority().fingerprint(),
         credential::grants,
-        clock.startedMs());
+        clock.startedMs(), troubles);
   }
 }

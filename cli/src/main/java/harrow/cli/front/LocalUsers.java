@@ -42,6 +42,7 @@ public final class LocalUsers {
   }
 
   private final Map<Integer, Groups> groups = new HashMap<>();
+  private final TcpOwners owners = new TcpOwners(System::nanoTime);
   private Optional<Path> socket = Optional.empty();
   private List<Gate> gates = List.of();
 
@@ -73,7 +74,7 @@ public final class LocalUsers {
   /** Takes the server's end of the connection, and the client's. In doubt, the answer is no. */
   public boolean admit(SocketAddress server, SocketAddress client) {
     try {
-      OptionalInt user = TcpOwners.of((InetSocketAddress) client, (InetSocketAddress) server);
+      OptionalInt user = owners.of((InetSocketAddress) client, (InetSocketAddress) server);
       return user.isPresent() && mayOpenSocket(user.getAsInt());
     } catch (IOException unknown) {
       return false;

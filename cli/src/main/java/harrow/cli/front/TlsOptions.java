@@ -1,5 +1,7 @@
 package harrow.cli.front;
 
+import java.util.function.Consumer;
+import java.time.Instant;
 import harrow.bridge.Tls;
 import harrow.crypto.SavedText;
 import java.io.IOException;
@@ -23,21 +25,25 @@ public final class TlsOptions {
     return cert != null || key != null;
   }
 
-  public Optional<Tls> load() throws IOException {
+  public Optional<Tls> load(Consumer<String> log) throws IOException {
     if (!areGiven()) {
       return Optional.empty();
     }
     if (cert == null || key == null) {
       throw new IllegalArgumentException("give both --tls-cert and --tls-key, or neither");
     }
-    return Optional.of(load(cert, key));
+    return Optional.of(load(cert, key, log));
   }
 
-  public static Tls load(Path cert, Path key) throws IOException {
+  /** A flaw is only logged, since the clock may be wrong and a client need not check. */
+  public static Tls load(Path cert, Path key, Consumer<String> log) throws IOException {
     String chain = SavedText.read(cert);
     String secret = SavedText.read(key);
     try {
-      return Tls.of(chain, secret);
+      Tls tls = Tls.of(chain, secret);
+      Tls.flaws(chain, Instant.now())
+          .forEach(flaw -> log.accept("warning: clients that check " + cert + " will refuse it: " + flaw));
+      return tls;
     } catch (IOException e) {
       throw new IOException("cannot use " + cert + " and " + key + ": " + e.getMessage(), e);
     }

@@ -1,5 +1,6 @@
 package harrow.cli.inspect;
 
+import java.util.Optional;
 import harrow.client.Status;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -39,12 +40,31 @@ record Diagnosis(
           "indirect",
           "there is no direct link, as behind a NAT, but other members carry its messages");
     }
+    Optional<String> own = silent ? ownFault(self, found) : Optional.empty();
+    if (own.isPresent()) {
+      return link.as(name, link.verdict, own.get());
+    }
     return target.addresses().isEmpty() && silent
         ? link.as(
             name,
             link.verdict,
-            "it is missing, and no address is known; check that its node runs, then run netcheck there")
+            "it is missing, and has not been met since this node started; check that its node runs, then run netcheck there")
         : link.as(name, link.verdict, link.explanation);
+  }
+
+  /** A cause on this machine, which the usual advice would send a person away from. */
+  private static Optional<String> ownFault(Status self, Status.Peer peer) {
+    for (Status.Trouble trouble : self.troubles()) {
+      if (!trouble.peer().isEmpty() && trouble.peer().equals(peer.address())) {
+        return Optional.of(trouble.text());
+      }
+    }
+    // Such a firewall may still let answers in, so it need not be the only cause.
+    return self.troubles().stream()
+        .filter(trouble -> trouble.cause().equals("firewall") && !peer.reach().equals("one_way"))
+        .map(trouble ->
+            trouble.text() + "; if it is still silent then, check that its node runs, and run netcheck there")
+        .findFirst();
   }
 
   /** Whether it shares a view of each of those groups, or of any, and is missing from none. */

@@ -62,7 +62,11 @@ public final class NetcheckCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (Client client = node.connect(this::hear)) {
-      List<Diagnosis> found = diagnose(client, chosen(NodeOption.await(client.status())));
+      Status status = NodeOption.await(client.status());
+      status.troubles().stream()
+          .filter(trouble -> trouble.peer().isEmpty())
+          .forEach(trouble -> System.err.println("warning: " + Words.plain(trouble.text())));
+      List<Diagnosis> found = diagnose(client, chosen(status));
       found.forEach(this::print);
       return found.stream().allMatch(Diagnosis::ok) ? 0 : 1;
     }

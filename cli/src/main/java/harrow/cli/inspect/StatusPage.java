@@ -17,6 +17,9 @@ import java.util.Locale;
 record StatusPage(Status status, boolean all) {
   private static final int MOST_PEERS = 20;
 
+  /** Those of single peers come last, and are alike. */
+  private static final int MOST_TROUBLES = 8;
+
   List<String> lines() {
     List<String> lines = new ArrayList<>();
     lines.add(
@@ -63,6 +66,9 @@ record StatusPage(Status status, boolean all) {
                       + " which may be later: repeat the one that should stand")
                   .formatted(Words.plain(group))));
     }
+    status.troubles().stream()
+        .limit(all ? Long.MAX_VALUE : MOST_TROUBLES)
+        .forEach(trouble -> lines.add(Ink.WARN.on(Words.plain(trouble.text()))));
     lines.add(uplink(status.uplink()));
     lines.add(
         Ink.FAINT.on(

@@ -18,8 +18,8 @@ import picocli.CommandLine.Parameters;
     header = "End this device's belonging to a group.",
     description = {
       "Until then the others name it as missing whenever it is away. Its clients are",
-      "put out of the group. It belongs again from its next join, so first take the",
-      "group out of the node's --group or its configuration.",
+      "put out of the group. It belongs again when a client next joins, or when the",
+      "group is newly put into the node's --group or its configuration.",
       "Exits 0 once a member has noted it, and 1 if none has yet."
     },
     footerHeading = "%nExample:%n",

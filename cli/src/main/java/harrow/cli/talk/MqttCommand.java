@@ -103,9 +103,12 @@ public final class MqttCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     InetSocketAddress address = Serving.address(listen, "127.0.0.1:1883");
-    Access access = access(address);
-    LocalTopics topics = new LocalTopics(local);
     Spool log = new Spool(System.err);
+    Access access = access(address, log);
+    if (access.passwords().admitNobody()) {
+      throw new IOException(passwordFile + " has no USER:PASSWORD line, so nobody could connect");
+    }
+    LocalTopics topics = new LocalTopics(local);
     CompletableFuture<Bridge> started = new CompletableFuture<>();
     Signal.handle(
         new Signal("HUP"),
@@ -178,15 +181,19 @@ public final class MqttCommand implements Callable<Integer> {
 
   private synchronized void reload(Bridge bridge, InetSocketAddress address, Spool log) {
     try {
-      bridge.reload(access(address));
+      Access access = access(address, log);
+      bridge.reload(access);
       log.println("reloaded");
+      if (access.passwords().admitNobody()) {
+        log.println("warning: " + passwordFile + " now has no user, so nobody can connect");
+      }
     } catch (IOException e) {
       log.println("not reloaded, so nothing has changed: " + e.getMessage());
     }
   }
 
-  private Access access(InetSocketAddress address) throws IOException {
-    return new Access(passwords(address), tls.load());
+  private Access access(InetSocketAddress address, Spool log) throws IOException {
+    return new Access(passwords(address), tls.load(log::println));
   }
 
   private Passwords passwords(InetSocketAddress address) throws IOException {

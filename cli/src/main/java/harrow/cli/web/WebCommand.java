@@ -116,10 +116,10 @@ public final class WebCommand implements Callable<Integer> {
   private Optional<Tls> tls(InetSocketAddress address, Spool log)
       throws IOException, GeneralSecurityException {
     if (tlsOptions.areGiven() || address.getAddress().isLoopbackAddress()) {
-      return tlsOptions.load();
+      return tlsOptions.load(log::println);
     }
     Path own = OwnCertificate.in(state);
-    Tls tls = TlsOptions.load(own, own);
+    Tls tls = TlsOptions.load(own, own, _ -> {});
     log.println(
         "Browsers will warn of this server's own certificate. Its SHA-256 fingerprint is "
             + OwnCertificate.fingerprint(own));

@@ -68,6 +68,11 @@ final class Seat {
   void stand(long nowUs) {
     if (phase == Phase.VACANT) {
       take(nowUs, true);
+    } else if (phase == Phase.LEAVING) {
+      throw new IllegalArgumentException("the node is still leaving " + group + ", so try again");
+    } else if (!belongs) {
+      belongs = true;
+      protocol.belong(nowUs, group);
     }
     standing = true;
   }

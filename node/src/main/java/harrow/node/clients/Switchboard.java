@@ -107,9 +107,13 @@ public final class Switchboard {
   /**
    * Joins a group, and stays in it while no client is attached.
    *
-   * @throws IllegalArgumentException if the group is not granted
+   * @throws IllegalArgumentException if the group is not granted, or cannot be joined just now
    */
   public void stayIn(long nowUs, String group) {
+    if (shutdown.hasBegun()) {
+      throw new IllegalArgumentException(STOPPING);
+    }
+    tendSoon();
     seat(group).stand(nowUs);
   }
 

@@ -1,5 +1,7 @@
 package harrow.node.metrics;
 
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.UnsupportedAddressTypeException;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
@@ -65,12 +67,14 @@ public final class MetricsServer {
     System.setProperty("sun.net.httpserver.maxRspTime", PATIENCE_S);
     PrometheusRegistry registry = new PrometheusRegistry();
     registry.register((MultiCollector) () -> new MetricSnapshots(metrics(node.get())));
-    HttpServer server;
-    try {
-      server = HttpServer.create(Addresses.toSocket(address), 0);
-    } catch (IOException e) {
-      throw new IOException("cannot serve metrics on " + address + ": " + e.getMessage(), e);
+    // A server that fails to bind keeps descriptors and a thread, and this is tried again and again.
+    try (ServerSocketChannel trial = ServerSocketChannel.open()) {
+      trial.bind(Addresses.toSocket(address));
+    } catch (IOException | UnsupportedAddressTypeException e) {
+      String why = e instanceof IOException ? e.getMessage() : "IPv6 is not available";
+      throw new IOException("cannot serve metrics on " + address + ": " + why, e);
     }
+    HttpServer server = HttpServer.create(Addresses.toSocket(address), 0);
     PrometheusScrapeHandler scrapes = new PrometheusScrapeHandler(registry);
     server.createContext("/", new DefaultHandler("/metrics"));
     server.createContext("/-/healthy", new HealthyHandler());

@@ -1,5 +1,6 @@
 package harrow.node.settings;
 
+import java.util.function.Consumer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -25,11 +26,47 @@ public final class DefaultPaths {
         variable("HARROW_SOCKET")
             .or(() -> socketIn(Path.of("/run/harrow")))
             .or(() -> variable("XDG_RUNTIME_DIR").flatMap(DefaultPaths::socketIn));
-    return chosen.isPresent() ? chosen.get() : privateDirectory().resolve(SOCKET);
+    return chosen.isPresent() ? chosen.get() : makePrivate(directoryIn("/tmp"), "--socket").resolve(SOCKET);
   }
 
-  static Path state(String node) {
-    return stateHome().resolve("harrow", node);
+  /**
+   * The first place that has this node's state already, or else that can be made: in the home, beside
+   * the credentials, or in /var/tmp. A container's account often has no home.
+   */
+  static Path state(String node, Path credentials, Consumer<String> warn) throws IOException {
+    Path usual = stateHome().resolve("harrow", node);
+    if (variable("XDG_STATE_HOME").isPresent()) {
+      return usual;
+    }
+    Path shared = directoryIn("/var/tmp").resolve(node);
+    List<Path> places = List.of(usual, credentials.resolve("node-state"), shared);
+    List<Path> used = places.stream().filter(Files::isDirectory).toList();
+    // Without any home, Java calls it "?", which would lead elsewhere from each directory.
+    Stream<Path> makeable =
+        places.stream()
+            .filter(place -> !place.equals(usual) || place.isAbsolute())
+            .filter(place -> Files.isWritable(nearestExisting(place)));
+    Path chosen = Stream.concat(used.stream(), makeable).findFirst().orElse(usual);
+    if (chosen.equals(shared)) {
+      makePrivate(shared.resolveSibling(""), "--state");
+    }
+    if (!chosen.equals(usual)) {
+      warn.accept(
+          "the state is in %s for want of a home directory; if that may be emptied or copied, give --state"
+              .formatted(chosen));
+    } else if (used.size() > 1) {
+      warn.accept("%s has the state of a run without a home directory, and is not used".formatted(used.get(1)));
+    }
+    return chosen;
+  }
+
+  /** The path itself, or the closest directory above it that is there. */
+  public static Path nearestExisting(Path path) {
+    Path found = path.toAbsolutePath();
+    while (!Files.exists(found, LinkOption.NOFOLLOW_LINKS) && found.getParent() instanceof Path parent) {
+      found = parent;
+    }
+    return found;
   }
 
   /** Where this user's programs keep their state. */
@@ -49,17 +86,34 @@ public final class DefaultPaths {
     return Optional.of(directory).filter(Files::isWritable).map(found -> found.resolve(SOCKET));
   }
 
+  /** An account that has no name goes by its number, as the owner of its files does. */
+  private static String account() throws IOException {
+    return hasName() ? System.getProperty("user.name") : Files.getOwner(Path.of("/proc/self")).getName();
+  }
+
+  private static boolean hasName() {
+    return !System.getProperty("user.name").equals("?");
+  }
+
+  private static Path directoryIn(String shared) throws IOException {
+    String user = hasName() ? account() : System.getenv().getOrDefault("USER", account());
+    return Path.of(shared, "harrow-" + user);
+  }
+
   /** Anyone can make this name first, so it is used only if it is ours alone. */
-  private static Path privateDirectory() throws IOException {
-    String user = System.getProperty("user.name");
-    Path directory = Path.of("/tmp", "harrow-" + user);
+  private static Path makePrivate(Path directory, String flag) throws IOException {
+    String user = account();
     Set<PosixFilePermission> ownerOnly = PosixFilePermissions.fromString("rwx------");
-    Files.createDirectories(directory, PosixFilePermissions.asFileAttribute(ownerOnly));
+    try {
+      Files.createDirectories(directory, PosixFilePermissions.asFileAttribute(ownerOnly));
+    } catch (IOException e) {
+      throw new IOException("cannot make " + directory + ", so give " + flag, e);
+    }
     PosixFileAttributes found =
         Files.readAttributes(directory, PosixFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
     if (!found.owner().getName().equals(user) || !found.permissions().equals(ownerOnly)) {
       throw new IOException(
-          directory + " is not private to " + user + ": remove it, or give --socket");
+          directory + " is not private to " + user + ": remove it, or give " + flag);
     }
     return directory;
   }

@@ -1,5 +1,7 @@
 package harrow.node.settings;
 
+import java.util.ArrayList;
+import java.util.Objects;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,31 @@ public record Options(
     boolean metered,
     boolean showGrants,
     List<String> keepChat) {
+
+  /** The settings other than the groups in which those differ, by their names in the file. */
+  public List<String> differencesFrom(Options other) {
+    List<String> names = new ArrayList<>();
+    note(names, "credentials", credentials, other.credentials);
+    note(names, "listen", listen, other.listen);
+    note(names, "site", site, other.site);
+    note(names, "peers", peers, other.peers);
+    note(names, "state", state, other.state);
+    note(names, "socket", socket, other.socket);
+    note(names, "signed_groups", signedGroups, other.signedGroups);
+    note(names, "metrics", metrics, other.metrics);
+    note(names, "uplink", uplink, other.uplink);
+    note(names, "relay", relay, other.relay);
+    note(names, "metered", metered, other.metered);
+    note(names, "show_grants", showGrants, other.showGrants);
+    note(names, "keep_chat", keepChat, other.keepChat);
+    return names;
+  }
+
+  private static void note(List<String> names, String name, @Nullable Object one, @Nullable Object other) {
+    if (!Objects.equals(one, other)) {
+      names.add(name);
+    }
+  }
 
   /** These, and the other's wherever these are silent. */
   public Options or(Options other) {

@@ -1,5 +1,8 @@
 package harrow.node.settings;
 
+import harrow.node.trouble.Trouble;
+import java.util.ArrayList;
+import harrow.node.udp.Interfaces;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
@@ -33,6 +36,8 @@ import org.jspecify.annotations.Nullable;
  * @param spares where a second copy of the revocations may be, and first where it is written
  * @param groups those that the node stays in while no client is attached
  * @param signedGroups globs over the groups in which every message is signed by its sender
+ * @param metrics a host and a port. A name is looked up while the node runs.
+ * @param troubles where this machine has forced another choice than the usual one
  */
 public record Settings(
     Identity identity,
@@ -47,17 +52,21 @@ public record Settings(
     Path socket,
     List<String> groups,
     List<String> signedGroups,
-    Optional<Address> metrics,
+    Optional<String> metrics,
     UplinkRate uplink,
     boolean relay,
     boolean metered,
     boolean showGrants,
-    KeptChats keptChats) {
+    KeptChats keptChats,
+    List<Trouble> troubles) {
   /** A rate as tc writes it. */
   private static final Pattern RATE =
       Pattern.compile("([0-9]{1,6}(?:\\.[0-9]{1,6})?) ?([kmg])bit(?:/s)?");
 
   private static final int METRICS_PORT = 9740;
+
+  /** As many as a node can be in. */
+  private static final int MAX_GROUPS = 1024;
 
   /** The longest path that the JDK binds on Linux. */
   private static final int MAX_SOCKET_BYTES = 106;
@@ -79,10 +88,22 @@ public record Settings(
                 .formatted(identity.name(), group, identity.credential().grants()));
       }
     }
+    if (options.groups().stream().distinct().count() > MAX_GROUPS) {
+      throw new IOException("a node can be in at most " + MAX_GROUPS + " groups");
+    }
+    List<Trouble> troubles = new ArrayList<>();
+    Address listen = listen(requireNonNullElse(options.listen(), "0.0.0.0"), troubles);
+    Path state =
+        options.state() != null
+            ? options.state()
+            : DefaultPaths.state(
+                identity.name(),
+                options.credentials(),
+                text -> troubles.add(new Trouble(Trouble.Cause.STATE, text)));
     return new Settings(
         identity,
         options.credentials(),
-        local(requireNonNullElse(options.listen(), "0.0.0.0")),
+        listen,
         site(requireNonNullElse(options.site(), "")),
         options.peers().stream()
             .filter(text -> !Addresses.isName(text))
@@ -91,7 +112,7 @@ public record Settings(
         options.peers().stream().filter(Addresses::isName).toList(),
         Zones.in(
             Stream.concat(Stream.ofNullable(options.listen()), options.peers().stream()).toList()),
-        state(options.state() != null ? options.state() : DefaultPaths.state(identity.name())),
+        state(state),
         DefaultPaths.spares(options.credentials()),
         socket(options.socket() != null ? options.socket() : DefaultPaths.socket()),
         List.copyOf(options.groups()),
@@ -101,7 +122,7 @@ public record Settings(
         options.relay(),
         options.metered(),
         options.showGrants(),
-        KeptChats.parse(options.keepChat()));
+        KeptChats.parse(options.keepChat()), List.copyOf(troubles));
   }
 
   /** A port that is bound to IPv4 can send nothing to IPv6, which would pass for a cut. */
@@ -140,6 +161,9 @@ public record Settings(
   }
 
   private static Path socket(Path path) throws IOException {
+    if (path.toString().isEmpty() || Files.isDirectory(path)) {
+      throw new IOException("the socket must be a file's path, and not empty or a directory");
+    }
     if (path.toString().getBytes(UTF_8).length > MAX_SOCKET_BYTES) {
       throw new IOException("cannot use the socket " + path + ": Unix domain path too long");
     }
@@ -169,17 +193,32 @@ public record Settings(
     return UplinkRate.declared(bits / Byte.SIZE);
   }
 
-  private static Optional<Address> metrics(@Nullable String text) throws IOException {
+  private static Optional<String> metrics(@Nullable String text) {
     if (text == null) {
       return Optional.empty();
     }
     boolean hasPort = text.lastIndexOf(':') > text.lastIndexOf(']');
     // A port alone is refused as it stands, and would pass for a host with another after it.
-    return Optional.of(
-        local(hasPort || text.matches("[1-9][0-9]*") ? text : text + ":" + METRICS_PORT));
+    String whole = hasPort || text.matches("[1-9][0-9]*") ? text : text + ":" + METRICS_PORT;
+    if (!Addresses.isName(whole)) {
+      var _ = Addresses.parse(whole);
+    }
+    return Optional.of(whole);
   }
 
-  private static Address local(String text) throws IOException {
+  /** One file may serve every machine, though some of their kernels have no IPv6. */
+  private static Address listen(String text, List<Trouble> troubles) throws IOException {
+    Address listen = local(text);
+    if (listen.isV4() || !listen.isWildcard() || Interfaces.haveIpv6()) {
+      return listen;
+    }
+    troubles.add(
+        new Trouble(Trouble.Cause.LISTEN, "this machine has no IPv6, so the node uses only IPv4"));
+    return Address.v4(0, listen.port());
+  }
+
+  /** Looks up an address to listen on, however long that takes. */
+  public static Address local(String text) throws IOException {
     try {
       return Addresses.resolve(text);
     } catch (UnknownHostException e) {

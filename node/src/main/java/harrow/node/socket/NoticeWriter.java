@@ -1,5 +1,6 @@
 package harrow.node.socket;
 
+import harrow.node.trouble.Trouble;
 import com.fasterxml.jackson.core.JsonGenerator;
 import harrow.node.clients.Notice;
 import harrow.protocol.api.Audit;
@@ -248,6 +249,15 @@ public final class NoticeWriter {
     }
     json.writeEndArray();
     strings("given_peers", status.givenPeers().stream().map(Object::toString).toList());
+    json.writeArrayFieldStart("troubles");
+    for (Trouble trouble : self.troubles().get()) {
+      json.writeStartObject();
+      json.writeStringField("cause", trouble.cause().name().toLowerCase(Locale.ROOT));
+      json.writeStringField("peer", trouble.peer());
+      json.writeStringField("text", trouble.text());
+      json.writeEndObject();
+    }
+    json.writeEndArray();
     strings("twins", status.twins());
     strings("overruled", status.overruled());
     strings("revoked", status.revoked());

@@ -1,5 +1,6 @@
 package harrow.node.socket;
 
+import harrow.node.trouble.Trouble;
 import harrow.protocol.api.Address;
 import java.util.List;
 import java.util.function.Supplier;
@@ -10,9 +11,9 @@ import java.util.function.Supplier;
  * @param startedMs the machine's uptime when the node's clock began
  */
 public record Self(
-    String name, Address listen, String authority, Supplier<List<String>> grants, long startedMs) {
+    String name, Address listen, String authority, Supplier<List<String>> grants, long startedMs, Supplier<List<Trouble>> troubles) {
   public Self(String name, Address listen, String authority, List<String> grants) {
-    this(name, listen, authority, () -> grants, 0);
+    this(name, listen, authority, () -> grants, 0, List::of);
   }
 
   /** Whether this is the program that was compiled ahead of time, or the JVM. */

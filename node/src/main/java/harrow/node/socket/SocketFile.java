@@ -15,7 +15,7 @@ import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 
 /** Claims the socket's path: from a node that crashed, but never from one that runs. */
-final class SocketFile {
+public final class SocketFile {
   private static final int BACKLOG = 256;
 
   // From stat(2). Java's own attributes do not tell a socket from a FIFO or a device.
@@ -35,15 +35,39 @@ final class SocketFile {
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwxr-xr-x")));
       }
       if (Files.exists(path, NOFOLLOW_LINKS)) {
-        removeIfStale(path);
+        requireStale(path);
+        Files.delete(path);
       }
       bindPrivately(server, path);
       return server;
     } catch (IOException e) {
       server.close();
-      String why = e instanceof AccessDeniedException ? "permission denied" : e.getMessage();
-      throw new IOException("cannot use the socket " + path + ": " + why, e);
+      throw refusal(path, e);
     }
+  }
+
+  /**
+   * Throws if {@link #bind} would, and changes nothing.
+   *
+   * @param above the closest directory above the path that is there
+   * @param mayBeInUse whether a node that listens there will have stopped by then
+   */
+  public static void check(Path path, Path above, boolean mayBeInUse) throws IOException {
+    try {
+      if (!Files.isDirectory(above) || !Files.isWritable(above)) {
+        throw new IOException(above + " is not a directory that this account may write to");
+      }
+      if (Files.exists(path, NOFOLLOW_LINKS) && !(mayBeInUse && isSocket(path))) {
+        requireStale(path);
+      }
+    } catch (IOException e) {
+      throw refusal(path, e);
+    }
+  }
+
+  private static IOException refusal(Path path, IOException cause) {
+    String why = cause instanceof AccessDeniedException ? "permission denied" : cause.getMessage();
+    return new IOException("cannot use the socket " + path + ": " + why, cause);
   }
 
   /**
@@ -67,15 +91,18 @@ final class SocketFile {
     }
   }
 
-  private static void removeIfStale(Path path) throws IOException {
-    if (((int) Files.getAttribute(path, "unix:mode", NOFOLLOW_LINKS) & S_IFMT) != S_IFSOCK) {
+  private static boolean isSocket(Path path) throws IOException {
+    return ((int) Files.getAttribute(path, "unix:mode", NOFOLLOW_LINKS) & S_IFMT) == S_IFSOCK;
+  }
+
+  private static void requireStale(Path path) throws IOException {
+    if (!isSocket(path)) {
       throw new IOException("something that is not a socket is there");
     }
     try (SocketChannel probe = SocketChannel.open(StandardProtocolFamily.UNIX)) {
       probe.configureBlocking(false);
       probe.connect(UnixDomainSocketAddress.of(path));
     } catch (ConnectException _) {
-      Files.delete(path);
       return;
     }
     throw new IOException("it is in use by another node; give this one its own --socket");

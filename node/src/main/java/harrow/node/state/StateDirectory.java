@@ -113,6 +113,15 @@ public final class StateDirectory implements Closeable {
     return Files.exists(fileIn(directory));
   }
 
+  /** Whether a node in another process holds it. */
+  public static boolean isInUse(Path directory) {
+    try (FileChannel lock = FileChannel.open(directory.resolve("lock"))) {
+      return lock.tryLock(0, Long.MAX_VALUE, true) == null;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
   /** Fails only for what a person must mend: a wrong path, or another node in the directory. */
   public static StateDirectory open(Path directory, Consumer<String> warn) throws IOException {
     StateDirectory state = new StateDirectory(directory, warn);

@@ -57,14 +57,21 @@ public final class TcpPort implements Closeable {
     this.onArrival = onArrival;
   }
 
-  /** Accepts connections there, and from now on makes none. */
-  public synchronized void listen(Address at) throws IOException {
+  /** Accepts connections there until the result is closed, and from now on makes none. */
+  public synchronized Closeable listen(Address at) throws IOException {
     accepts = true;
     ServerSocket listener = new ServerSocket();
+    try {
+      listener.setReuseAddress(true);
+      listener.bind(Addresses.toSocket(at.udp()), MAX_UNPROVED);
+    } catch (IOException e) {
+      listener.close();
+      throw new IOException(
+          "cannot listen on %s, which devices without UDP may need: %s".formatted(at, e.getMessage()), e);
+    }
     listeners.add(listener);
-    listener.setReuseAddress(true);
-    listener.bind(Addresses.toSocket(at.udp()), MAX_UNPROVED);
     Thread.startVirtualThread(() -> acceptAll(listener));
+    return listener;
   }
 
   /** Returns whether the datagram was queued. Otherwise it is lost. */

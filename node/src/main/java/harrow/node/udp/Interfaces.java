@@ -1,5 +1,7 @@
 package harrow.node.udp;
 
+import java.nio.channels.DatagramChannel;
+import java.net.StandardProtocolFamily;
 import java.util.Map;
 import java.util.TreeMap;
 import static java.util.stream.Collectors.groupingBy;
@@ -66,6 +68,25 @@ public final class Interfaces implements AutoCloseable {
     try {
       return ip.isLoopbackAddress() || NetworkInterface.getByInetAddress(ip) != null;
     } catch (IOException _) {
+      return false;
+    }
+  }
+
+  /** Throws unless this machine has that address now. */
+  public static void require(Address own) throws IOException {
+    InetAddress ip = Addresses.toSocket(own).getAddress();
+    if (!own.isWildcard() && !ip.isLoopbackAddress() && NetworkInterface.getByInetAddress(ip) == null) {
+      throw new IOException(
+          "no interface of this machine has the address %s, so nothing can reach it there"
+              .formatted(ip.getHostAddress()));
+    }
+  }
+
+  /** Whether the kernel has IPv6 at all. */
+  public static boolean haveIpv6() throws IOException {
+    try (DatagramChannel _ = DatagramChannel.open(StandardProtocolFamily.INET6)) {
+      return true;
+    } catch (UnsupportedOperationException _) {
       return false;
     }
   }

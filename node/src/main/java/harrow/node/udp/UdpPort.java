@@ -1,5 +1,8 @@
 package harrow.node.udp;
 
+import harrow.node.trouble.Trouble;
+import java.util.stream.Stream;
+import harrow.protocol.api.LocalNetwork;
 import harrow.protocol.directory.Knocker;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Protocol;
@@ -49,6 +52,7 @@ public final class UdpPort implements Closeable {
   private final Zones zones;
   private final Interfaces interfaces;
   private final SendFailures failures;
+  private final Echoes echoes;
   private final boolean everywhere;
   private final @Nullable Overflows overflows;
 
@@ -71,6 +75,7 @@ public final class UdpPort implements Closeable {
     this.everywhere = everywhere;
     this.zones = zones;
     this.interfaces = interfaces;
+    echoes = new Echoes(warn);
     failures = new SendFailures(warn, UdpPort::nowUs);
     Optional<Integer> socket = Linux.descriptorOf(channel);
     receiver = socket.isPresent() ? new BatchReceiver(socket.get()) : new ChannelReceiver(channel);
@@ -97,6 +102,23 @@ public final class UdpPort implements Closeable {
   public static UdpPort bind(
       Address listen, Zones zones, Interfaces interfaces, Selector selector, Consumer<String> warn)
       throws IOException {
+    DatagramChannel channel = bound(listen, zones);
+    return new UdpPort(
+        channel,
+        () -> open(listen),
+        channel.register(selector, SelectionKey.OP_READ),
+        listen.isWildcard(),
+        zones,
+        interfaces,
+        warn);
+  }
+
+  /** Throws if {@link #bind} would. It reads and sends nothing. */
+  public static void check(Address listen, Zones zones) throws IOException {
+    bound(listen, zones).close();
+  }
+
+  private static DatagramChannel bound(Address listen, Zones zones) throws IOException {
     DatagramChannel channel = open(listen);
     try {
       channel.bind(local(listen, zones));
@@ -105,13 +127,7 @@ public final class UdpPort implements Closeable {
       String why = e instanceof IOException ? e.getMessage() : "IPv6 is not available";
       throw new IOException("cannot listen on " + listen + ": " + why, e);
     }
-    return new UdpPort(
-        channel,
-        () -> open(listen),
-        channel.register(selector, SelectionKey.OP_READ),
-        listen.isWildcard(),
-        zones, interfaces,
-        warn);
+    return channel;
   }
 
   private static DatagramChannel open(Address listen) throws IOException {
@@ -120,6 +136,11 @@ public final class UdpPort implements Closeable {
     channel.setOption(StandardSocketOptions.SO_RCVBUF, BUFFER_BYTES);
     channel.setOption(StandardSocketOptions.SO_SNDBUF, BUFFER_BYTES);
     channel.setOption(StandardSocketOptions.SO_BROADCAST, true).configureBlocking(false);
+    if (!listen.isWildcard()) {
+      // The address may come later, from DHCP or a VPN. The option serves IPv6 too.
+      Linux.descriptorOf(channel)
+          .ifPresent(socket -> new SocketOptions().set(socket, Linux.IPPROTO_IP, Linux.IP_FREEBIND, 1));
+    }
     return channel;
   }
 
@@ -134,12 +155,19 @@ public final class UdpPort implements Closeable {
   public long drainTo(Protocol protocol, LongSupplier clock, Rest rest) throws IOException {
     long nowUs = clock.getAsLong();
     Intake intake = new Intake(protocol, clock, rest, emptiedUs, nowUs);
-    drained = receiver.receive(MAX_DATAGRAMS_A_CYCLE, intake);
+    drained = receiver.receive(MAX_DATAGRAMS_A_CYCLE, echoes.areAwaited() ? notingEchoes(intake) : intake);
     emptiedUs = drained < MAX_DATAGRAMS_A_CYCLE ? nowUs : emptiedUs;
     if (overflows != null) {
       overflows.look(nowUs);
     }
     return intake.latestUs();
+  }
+
+  private Receiver.Sink notingEchoes(Intake intake) {
+    return (from, datagram, length, ageUs) -> {
+      echoes.onHeard(from);
+      intake.take(from, datagram, length, ageUs);
+    };
   }
 
   /** Whether so much came in the last cycle that a few milliseconds more could overflow. */
@@ -179,6 +207,7 @@ public final class UdpPort implements Closeable {
    * knock's tag covers its source, so the copies from the other addresses are ignored.
    */
   private void broadcast(Address to, byte[] bytes, int length) {
+    long unsent = unsent();
     boolean sent = false;
     if (openSender() instanceof NativeSender open) {
       for (Address source : interfaces.sourcesOf(to)) {
@@ -187,6 +216,11 @@ public final class UdpPort implements Closeable {
     }
     if (!sent) {
       usualWay.send(to, bytes, 0, length);
+    }
+    // Only the likeliest network is judged, since a firewall may rightly shut the others.
+    List<LocalNetwork> networks = interfaces.networks();
+    if (unsent() == unsent && !networks.isEmpty() && networks.getFirst().broadcast().equals(to)) {
+      echoes.onSent(networks.getFirst(), nowUs());
     }
   }
 
@@ -255,6 +289,14 @@ public final class UdpPort implements Closeable {
     outlet = next;
     sender.moveTo(next.descriptor);
     return true;
+  }
+
+  /** What this machine has lately done to the node's datagrams. */
+  public List<Trouble> troubles() {
+    Stream<Trouble> drops = overflows == null ? Stream.empty() : overflows.trouble().stream();
+    return Stream.of(echoes.trouble(nowUs()).stream(), drops, failures.troubles())
+        .flatMap(each -> each)
+        .toList();
   }
 
   /** How many datagrams came while the socket was full. */
