@@ -91,6 +91,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [The second timing layer: the design](timing-layer.md)
 - [Routes beneath sessions, and relays](routes.md)
 - [Metered sites](metered-sites.md)
+- [Odd hosts](odd-hosts.md)
 - [Keeping groups from relays, and strangers from replies](hidden-groups.md)
 - [How long a tick is](tick.md)
 - [An engine driven by events, and what a node costs](event-engine.md)

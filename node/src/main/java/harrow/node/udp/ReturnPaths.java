@@ -41,7 +41,7 @@ final class ReturnPaths {
      */
     boolean isUsual() {
       if (usual == null) {
-        usual = !Zones.needsOne(peer) && usualSource.apply(peer).equals(Optional.of(local));
+        usual = !Zones.isLinkLocal(peer) && usualSource.apply(peer).equals(Optional.of(local));
       }
       return usual;
     }

@@ -27,6 +27,11 @@ public record Zones(Map<Address, String> named) {
     return address.high() >>> 54 == 0xfe80 >>> 6;
   }
 
+  /** The same, or in 169.254/16. No route then tells the interface, so an answer must name it. */
+  static boolean isLinkLocal(Address address) {
+    return needsOne(address) || (address.isV4() && (int) address.low() >>> 16 == 0xa9fe);
+  }
+
   static boolean isOne(NetworkInterface each) {
     return each.inetAddresses().anyMatch(ip -> ip instanceof Inet6Address && ip.isLinkLocalAddress());
   }
