@@ -32,6 +32,7 @@ Without a home, the state goes beside the credentials or into `/var/tmp`. `/tmp`
 
 The log had some causes, but `status` and `netcheck` had none, so netcheck blamed the peer for this machine's firewall. All three now share `Trouble`.
 A filter on the way out shows as `EPERM`. One on the way in shows nothing, and its rules take root to read. But the kernel loops a broadcast back through the same rules, so a node that misses three of its own knocks knows.
+The first version blamed a firewall that was not there, when a very slow node knocked three times before it read its socket. So a knock counts only a second and a cycle after the last.
 That finds no firewall which lets broadcasts in and drops the rest, and none at a node that listens on one address.
 
 ## A leave against the settings
@@ -43,3 +44,9 @@ Refusing `harrow leave` for a group that the settings name would have broken scr
 After 1,030 local connections had come and closed, the bridge served no new client for over 10 s. It looked like a lack of descriptors, and was not.
 The bridge read `/proc/net/tcp` on its event loop to find each connection's user, six times for one that had closed, at about 15 ms a table. A burst now shares one reading.
 Netlink's `sock_diag` would answer for one connection directly, but the services' sandbox has no such sockets. Connections that were reset before they were accepted leave no row, and still cost their readings.
+
+## arm64
+
+The portable package's files ran under `qemu-aarch64-static` 7.2, with Debian 13's OpenJDK 25.0.5 and libsodium and without the warm-up, in a group with two x86-64 nodes. All 404 sends, of 3,000 bytes and from both sides, were `stable`.
+A put and a kept message from the arm64 node outlasted its kill, it fetched what was kept for it meanwhile, and its polite stop was confirmed.
+That libsodium has no AES-GCM there, and the node said so. The node could not attach the program that steers a port's datagrams, so the second socket was not tried. Emulation shows nothing of speed, or of arm64's weaker ordering of memory.

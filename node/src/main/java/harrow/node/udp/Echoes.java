@@ -18,22 +18,36 @@ final class Echoes {
   /** A node that misses somebody knocks several times in this long. Older news may be mended. */
   private static final long FRESH_US = 15_000_000;
 
+  /** Far more than even a full machine takes to hand a broadcast back. */
+  private static final long RETURN_US = 1_000_000;
+
   private final Consumer<String> warn;
   private @Nullable LocalNetwork network;
   private int unheard;
   private long sentUs;
+  private boolean mayHaveRead;
 
   Echoes(Consumer<String> warn) {
     this.warn = warn;
   }
 
   void onSent(LocalNetwork on, long nowUs) {
+    if (areAwaited() && (!mayHaveRead || nowUs - sentUs < RETURN_US)) {
+      // A slow node can knock several times before it next reads its socket.
+      return;
+    }
+    mayHaveRead = false;
     unheard = on.equals(network) ? unheard + 1 : 1;
     network = on;
     sentUs = nowUs;
     if (unheard == TELLING) {
       trouble(nowUs).map(Trouble::text).ifPresent(warn);
     }
+  }
+
+  /** The next cycle begins by reading whatever has come. */
+  void onCycleEnd() {
+    mayHaveRead = true;
   }
 
   boolean areAwaited() {

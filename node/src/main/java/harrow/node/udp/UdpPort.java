@@ -219,13 +219,14 @@ public final class UdpPort implements Closeable {
     }
     // Only the likeliest network is judged, since a firewall may rightly shut the others.
     List<LocalNetwork> networks = interfaces.networks();
-    if (unsent() == unsent && !networks.isEmpty() && networks.getFirst().broadcast().equals(to)) {
+    if (unsent() == unsent && !isFlooded() && !networks.isEmpty() && networks.getFirst().broadcast().equals(to)) {
       echoes.onSent(networks.getFirst(), nowUs());
     }
   }
 
   public void flush() {
     train.flush();
+    echoes.onCycleEnd();
   }
 
   /** Once the channel is closed, its descriptor may be another's. */
