@@ -1,16 +1,5 @@
 package harrow.bridge;
 
-import java.util.List;
-import java.util.ArrayList;
-import java.util.Base64;
-import java.util.Collections;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
-import java.security.cert.X509Certificate;
-import java.security.cert.CertificateFactory;
-import java.security.cert.CertificateException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.channel.Channel;
@@ -21,6 +10,17 @@ import io.netty.handler.ssl.SslHandler;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Collections;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** A server's certificate and key, for TLS 1.2 and 1.3. */
@@ -31,7 +31,8 @@ public final class Tls {
   /** RFC 5280's serverAuth and anyExtendedKeyUsage. */
   private static final List<String> SERVER_USES = List.of("1.3.6.1.5.5.7.3.1", "2.5.29.37.0");
 
-  private static final Pattern CERTIFICATE = Pattern.compile("BEGIN [A-Z0-9 ]*CERTIFICATE-+([^-]+)-");
+  private static final Pattern CERTIFICATE =
+      Pattern.compile("BEGIN [A-Z0-9 ]*CERTIFICATE-+([^-]+)-");
 
   private final SslContext context;
 
@@ -74,7 +75,8 @@ public final class Tls {
         }
       }
       if (all.getFirst().getSubjectAlternativeNames() == null) {
-        flaws.add("it names no host in a subjectAltName, which browsers and many libraries require");
+        flaws.add(
+            "it names no host in a subjectAltName, which browsers and many libraries require");
       }
       if (all.getFirst().getExtendedKeyUsage() instanceof List<String> uses
           && Collections.disjoint(uses, SERVER_USES)) {

@@ -1,13 +1,11 @@
 package harrow.cli;
 
-import harrow.node.Preflight;
-import harrow.node.settings.Source;
-import harrow.crypto.Suites;
 import harrow.node.Log;
 import harrow.node.Node;
-import harrow.node.settings.ConfigFile;
+import harrow.node.Preflight;
 import harrow.node.settings.Options;
 import harrow.node.settings.Settings;
+import harrow.node.settings.Source;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package harrow.cli;
 
-import harrow.cli.front.Words;
 import harrow.cli.front.NodeOption;
+import harrow.cli.front.Words;
 import harrow.client.Client;
 import java.io.IOException;
 import java.util.List;

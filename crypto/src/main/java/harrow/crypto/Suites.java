@@ -29,7 +29,8 @@ public final class Suites {
   /** Says so if slower code stands in for libsodium's, although nobody asked for that. */
   public static Optional<String> slowness() {
     if (isFallback()) {
-      return Optional.of("libsodium did not load, so much slower Java code stands in: install libsodium");
+      return Optional.of(
+          "libsodium did not load, so much slower Java code stands in: install libsodium");
     }
     return Optional.of(
             "libsodium has no AES-GCM here, so Java's stands in, at about three times the processor time:"

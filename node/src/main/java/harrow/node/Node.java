@@ -1,12 +1,5 @@
 package harrow.node;
 
-import harrow.node.trouble.Trouble;
-import harrow.node.trouble.OptionalParts;
-import harrow.node.settings.Source;
-import harrow.node.state.NamedGroups;
-import harrow.node.udp.Addresses;
-import java.time.Duration;
-import java.util.function.Supplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import harrow.crypto.BundleFiles;
@@ -19,14 +12,19 @@ import harrow.node.drill.WarmUp;
 import harrow.node.machine.Gauge;
 import harrow.node.metrics.MetricsServer;
 import harrow.node.settings.Settings;
+import harrow.node.settings.Source;
 import harrow.node.socket.ClientSocket;
 import harrow.node.socket.Self;
 import harrow.node.state.EarlierRuns;
+import harrow.node.state.NamedGroups;
 import harrow.node.state.StateDirectory;
 import harrow.node.store.MachineTime;
 import harrow.node.store.StoreDirectory;
 import harrow.node.store.StoreThread;
 import harrow.node.tcp.TcpPort;
+import harrow.node.trouble.OptionalParts;
+import harrow.node.trouble.Trouble;
+import harrow.node.udp.Addresses;
 import harrow.node.udp.Interfaces;
 import harrow.node.udp.UdpPort;
 import harrow.protocol.Engine;
@@ -39,10 +37,12 @@ import java.io.OutputStream;
 import java.io.PrintStream;
 import java.nio.channels.Selector;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Puts a node together, runs it until the process is told to end, and takes it apart. */
@@ -59,7 +59,8 @@ public final class Node {
    * @throws IOException if it cannot start, with one line that says why
    * @throws IllegalStateException if an invariant broke, after which nothing more was sent
    */
-  public static void run(Settings settings, Source source, boolean abandonsStore, Log log) throws IOException {
+  public static void run(Settings settings, Source source, boolean abandonsStore, Log log)
+      throws IOException {
     try (Termination termination = Termination.install()) {
       warmUp(new EarlierRuns(settings.state(), settings.spares()));
       run(settings, source, abandonsStore, log, termination);
@@ -129,7 +130,11 @@ public final class Node {
       OptionalParts parts = new OptionalParts(RETRY, log::warn, log::info);
       Supplier<List<Trouble>> troubles =
           () ->
-              Stream.of(Preflight.troubles(settings), parts.troubles(), own.troubles(), udp.troubles())
+              Stream.of(
+                      Preflight.troubles(settings),
+                      parts.troubles(),
+                      own.troubles(),
+                      udp.troubles())
                   .flatMap(List::stream)
                   .toList();
       try (ClientSocket clients =
@@ -233,7 +238,10 @@ public final class Node {
         });
     if (settings.relay()) {
       // Most devices need only UDP.
-      settings.listen().overTcp().forEach(at -> parts.add(Trouble.Cause.LISTEN, false, () -> tcp.listen(at)));
+      settings
+          .listen()
+          .overTcp()
+          .forEach(at -> parts.add(Trouble.Cause.LISTEN, false, () -> tcp.listen(at)));
     }
     settings
         .metrics()
@@ -318,13 +326,15 @@ public final class Node {
     return reading.join();
   }
 
-  private static Self self(Settings settings, OwnCredential credential, Clock clock, Supplier<List<Trouble>> troubles) {
+  private static Self self(
+      Settings settings, OwnCredential credential, Clock clock, Supplier<List<Trouble>> troubles) {
     Identity identity = settings.identity();
     return new Self(
         identity.name(),
         settings.listen(),
         identity.authority().fingerprint(),
         credential::grants,
-        clock.startedMs(), troubles);
+        clock.startedMs(),
+        troubles);
   }
 }

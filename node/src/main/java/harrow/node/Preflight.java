@@ -34,8 +34,8 @@ public final class Preflight {
   }
 
   /**
-   * Throws what a start would. A node that holds the state directory is taken for the one that is to
-   * be restarted, which will give up its port and its socket.
+   * Throws what a start would. A node that holds the state directory is taken for the one that is
+   * to be restarted, which will give up its port and its socket.
    */
   public static void check(Settings settings, boolean abandonsStore, Consumer<String> warn)
       throws IOException {

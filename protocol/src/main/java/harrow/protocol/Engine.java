@@ -227,7 +227,8 @@ public final class Engine implements Protocol {
     links.budget().controller.expect(settings.uplink.isKnown() ? settings.uplink : presumed);
     groups = dispatcher.groups;
     probes = new Probes(links);
-    formerMembers = new FormerMembers(station, links, groups, peers, memory.members(), persistence::keep);
+    formerMembers =
+        new FormerMembers(station, links, groups, peers, memory.members(), persistence::keep);
     directory =
         new Directory(
             station,

@@ -1,10 +1,10 @@
 package harrow.protocol;
 
-import harrow.protocol.api.Whereabouts;
 import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Memory;
+import harrow.protocol.api.Whereabouts;
 import harrow.protocol.congestion.UplinkRate;
 import harrow.protocol.directory.Directory;
 import harrow.protocol.link.Link;
@@ -20,7 +20,10 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** What a node keeps for its next run: a few peers to start from, former members, and the revocations. */
+/**
+ * What a node keeps for its next run: a few peers to start from, former members, and the
+ * revocations.
+ */
 final class Persistence {
   private static final int PEERS_REMEMBERED = 12;
 

@@ -1,15 +1,5 @@
 package harrow.cli.front;
 
-import java.util.function.LongSupplier;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -17,15 +7,25 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Finds the user at the client's end of each connection that a server accepts on this machine, in
  * the tables of proc_net(5).
  *
- * <p>A reading walks all of the kernel's connections, so in a burst one serves all that are waiting.
- * What it shows of a connection is used once, and never if those ends have been judged before: the
- * next connection between them may be another user's.
+ * <p>A reading walks all of the kernel's connections, so in a burst one serves all that are
+ * waiting. What it shows of a connection is used once, and never if those ends have been judged
+ * before: the next connection between them may be another user's.
  */
 final class TcpOwners {
   private static final Path V4 = Path.of("/proc/net/tcp");
@@ -37,8 +37,7 @@ final class TcpOwners {
   private static final String CLOSE_WAIT = "08";
 
   /** An IPv6 socket may have an IPv4 connection, so all addresses are spelt as IPv6. */
-  private static final String MAPPED =
-      spell(new InetSocketAddress("0.0.0.0", 0)).substring(0, 24);
+  private static final String MAPPED = spell(new InetSocketAddress("0.0.0.0", 0)).substring(0, 24);
 
   /** A table that changes while it is read can skip a row. */
   private static final int READINGS = 3;

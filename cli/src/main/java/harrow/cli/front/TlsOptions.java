@@ -1,12 +1,12 @@
 package harrow.cli.front;
 
-import java.util.function.Consumer;
-import java.time.Instant;
 import harrow.bridge.Tls;
 import harrow.crypto.SavedText;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -42,7 +42,8 @@ public final class TlsOptions {
     try {
       Tls tls = Tls.of(chain, secret);
       Tls.flaws(chain, Instant.now())
-          .forEach(flaw -> log.accept("warning: clients that check " + cert + " will refuse it: " + flaw));
+          .forEach(flaw ->
+              log.accept("warning: clients that check " + cert + " will refuse it: " + flaw));
       return tls;
     } catch (IOException e) {
       throw new IOException("cannot use " + cert + " and " + key + ": " + e.getMessage(), e);

@@ -1,8 +1,8 @@
 package harrow.cli.inspect;
 
-import java.util.Optional;
 import harrow.client.Status;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 
 /**
@@ -63,7 +63,8 @@ record Diagnosis(
     return self.troubles().stream()
         .filter(trouble -> trouble.cause().equals("firewall") && !peer.reach().equals("one_way"))
         .map(trouble ->
-            trouble.text() + "; if it is still silent then, check that its node runs, and run netcheck there")
+            trouble.text()
+                + "; if it is still silent then, check that its node runs, and run netcheck there")
         .findFirst();
   }
 

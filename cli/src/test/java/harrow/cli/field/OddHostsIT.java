@@ -75,7 +75,8 @@ class OddHostsIT {
     assertThat(netcheck()).contains("no answer: a firewall on this machine");
 
     ana.heal();
-    ana.run("nft 'table ip t { chain out { type filter hook output priority 0; udp dport 7400 drop; }; }'");
+    ana.run(
+        "nft 'table ip t { chain out { type filter hook output priority 0; udp dport 7400 drop; }; }'");
     assertThat(netcheck()).contains("cannot send to 192.168.1.12:7400", "its own firewall");
   }
 

@@ -1,7 +1,5 @@
 package harrow.node.metrics;
 
-import java.nio.channels.ServerSocketChannel;
-import java.nio.channels.UnsupportedAddressTypeException;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
@@ -28,6 +26,8 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.UnsupportedAddressTypeException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Enumeration;
@@ -67,7 +67,8 @@ public final class MetricsServer {
     System.setProperty("sun.net.httpserver.maxRspTime", PATIENCE_S);
     PrometheusRegistry registry = new PrometheusRegistry();
     registry.register((MultiCollector) () -> new MetricSnapshots(metrics(node.get())));
-    // A server that fails to bind keeps descriptors and a thread, and this is tried again and again.
+    // A server that fails to bind keeps descriptors and a thread, and this is tried again and
+    // again.
     try (ServerSocketChannel trial = ServerSocketChannel.open()) {
       trial.bind(Addresses.toSocket(address));
     } catch (IOException | UnsupportedAddressTypeException e) {

@@ -1,6 +1,5 @@
 package harrow.node.settings;
 
-import java.util.function.Consumer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -12,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Where a node keeps things when it is not told. Clients look for the socket in this order. */
@@ -26,12 +26,14 @@ public final class DefaultPaths {
         variable("HARROW_SOCKET")
             .or(() -> socketIn(Path.of("/run/harrow")))
             .or(() -> variable("XDG_RUNTIME_DIR").flatMap(DefaultPaths::socketIn));
-    return chosen.isPresent() ? chosen.get() : makePrivate(directoryIn("/tmp"), "--socket").resolve(SOCKET);
+    return chosen.isPresent()
+        ? chosen.get()
+        : makePrivate(directoryIn("/tmp"), "--socket").resolve(SOCKET);
   }
 
   /**
-   * The first place that has this node's state already, or else that can be made: in the home, beside
-   * the credentials, or in /var/tmp. A container's account often has no home.
+   * The first place that has this node's state already, or else that can be made: in the home,
+   * beside the credentials, or in /var/tmp. A container's account often has no home.
    */
   static Path state(String node, Path credentials, Consumer<String> warn) throws IOException {
     Path usual = stateHome().resolve("harrow", node);
@@ -55,7 +57,9 @@ public final class DefaultPaths {
           "the state is in %s for want of a home directory; if that may be emptied or copied, give --state"
               .formatted(chosen));
     } else if (used.size() > 1) {
-      warn.accept("%s has the state of a run without a home directory, and is not used".formatted(used.get(1)));
+      warn.accept(
+          "%s has the state of a run without a home directory, and is not used"
+              .formatted(used.get(1)));
     }
     return chosen;
   }
@@ -63,7 +67,8 @@ public final class DefaultPaths {
   /** The path itself, or the closest directory above it that is there. */
   public static Path nearestExisting(Path path) {
     Path found = path.toAbsolutePath();
-    while (!Files.exists(found, LinkOption.NOFOLLOW_LINKS) && found.getParent() instanceof Path parent) {
+    while (!Files.exists(found, LinkOption.NOFOLLOW_LINKS)
+        && found.getParent() instanceof Path parent) {
       found = parent;
     }
     return found;
@@ -88,7 +93,9 @@ public final class DefaultPaths {
 
   /** An account that has no name goes by its number, as the owner of its files does. */
   private static String account() throws IOException {
-    return hasName() ? System.getProperty("user.name") : Files.getOwner(Path.of("/proc/self")).getName();
+    return hasName()
+        ? System.getProperty("user.name")
+        : Files.getOwner(Path.of("/proc/self")).getName();
   }
 
   private static boolean hasName() {

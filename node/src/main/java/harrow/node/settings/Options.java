@@ -1,9 +1,9 @@
 package harrow.node.settings;
 
-import java.util.ArrayList;
-import java.util.Objects;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Settings as a person wrote them, in flags or in a file: unchecked, and any may be absent. */
@@ -42,7 +42,8 @@ public record Options(
     return names;
   }
 
-  private static void note(List<String> names, String name, @Nullable Object one, @Nullable Object other) {
+  private static void note(
+      List<String> names, String name, @Nullable Object one, @Nullable Object other) {
     if (!Objects.equals(one, other)) {
       names.add(name);
     }

@@ -1,15 +1,14 @@
 package harrow.node.settings;
 
-import harrow.node.trouble.Trouble;
-import java.util.ArrayList;
-import harrow.node.udp.Interfaces;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import harrow.crypto.CredentialFiles;
 import harrow.crypto.Identity;
 import harrow.crypto.Names;
+import harrow.node.trouble.Trouble;
 import harrow.node.udp.Addresses;
+import harrow.node.udp.Interfaces;
 import harrow.node.udp.Zones;
 import harrow.protocol.api.Address;
 import harrow.protocol.congestion.UplinkRate;
@@ -17,6 +16,7 @@ import java.io.IOException;
 import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -122,7 +122,8 @@ public record Settings(
         options.relay(),
         options.metered(),
         options.showGrants(),
-        KeptChats.parse(options.keepChat()), List.copyOf(troubles));
+        KeptChats.parse(options.keepChat()),
+        List.copyOf(troubles));
   }
 
   /** A port that is bound to IPv4 can send nothing to IPv6, which would pass for a cut. */

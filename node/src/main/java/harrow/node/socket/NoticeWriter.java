@@ -1,8 +1,8 @@
 package harrow.node.socket;
 
-import harrow.node.trouble.Trouble;
 import com.fasterxml.jackson.core.JsonGenerator;
 import harrow.node.clients.Notice;
+import harrow.node.trouble.Trouble;
 import harrow.protocol.api.Audit;
 import harrow.protocol.api.Bottleneck;
 import harrow.protocol.api.Event;

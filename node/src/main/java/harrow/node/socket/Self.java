@@ -11,7 +11,12 @@ import java.util.function.Supplier;
  * @param startedMs the machine's uptime when the node's clock began
  */
 public record Self(
-    String name, Address listen, String authority, Supplier<List<String>> grants, long startedMs, Supplier<List<Trouble>> troubles) {
+    String name,
+    Address listen,
+    String authority,
+    Supplier<List<String>> grants,
+    long startedMs,
+    Supplier<List<Trouble>> troubles) {
   public Self(String name, Address listen, String authority, List<String> grants) {
     this(name, listen, authority, () -> grants, 0, List::of);
   }

@@ -1,11 +1,11 @@
 package harrow.node.state;
 
-import harrow.protocol.api.Whereabouts;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import harrow.node.udp.Addresses;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Memory;
+import harrow.protocol.api.Whereabouts;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
@@ -82,6 +82,7 @@ public final class MemoryFormat {
       warn.accept("ignored " + damaged + " damaged lines in the state directory");
     }
     return new Memory(List.copyOf(peers), List.copyOf(revocations), names)
-        .withUplinkRate(uplinkRate).withMembers(List.copyOf(members));
+        .withUplinkRate(uplinkRate)
+        .withMembers(List.copyOf(members));
   }
 }

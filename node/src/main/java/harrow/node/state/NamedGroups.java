@@ -52,7 +52,8 @@ public final class NamedGroups {
       Path draft = Files.write(file.resolveSibling("groups.new"), names, UTF_8);
       Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
     } catch (IOException e) {
-      warn.accept("cannot save which groups the settings name, so a restart may undo a leave: " + e);
+      warn.accept(
+          "cannot save which groups the settings name, so a restart may undo a leave: " + e);
     }
   }
 }

@@ -1,6 +1,5 @@
 package harrow.node.state;
 
-import harrow.protocol.api.Whereabouts;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -8,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import harrow.crypto.DirectorySync;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Memory;
+import harrow.protocol.api.Whereabouts;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -183,7 +183,8 @@ public final class StateDirectory implements Closeable {
     copies.forEach(statement -> revocations.put(ByteBuffer.wrap(statement), statement));
     Memory merged =
         new Memory(List.copyOf(peers), List.copyOf(revocations.values()), names)
-            .withUplinkRate(uplinkRate).withMembers(List.copyOf(members.values()));
+            .withUplinkRate(uplinkRate)
+            .withMembers(List.copyOf(members.values()));
     latest = merged;
     savedRevocations = merged.revocations();
     if (sources.size() > 1 || revocations.size() > inState) {

@@ -67,7 +67,9 @@ public final class TcpPort implements Closeable {
     } catch (IOException e) {
       listener.close();
       throw new IOException(
-          "cannot listen on %s, which devices without UDP may need: %s".formatted(at, e.getMessage()), e);
+          "cannot listen on %s, which devices without UDP may need: %s"
+              .formatted(at, e.getMessage()),
+          e);
     }
     listeners.add(listener);
     Thread.startVirtualThread(() -> acceptAll(listener));

@@ -1,12 +1,9 @@
 package harrow.node.udp;
 
-import java.nio.channels.DatagramChannel;
-import java.net.StandardProtocolFamily;
-import java.util.Map;
-import java.util.TreeMap;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
+
 import harrow.protocol.api.Address;
 import harrow.protocol.api.LocalNetwork;
 import java.io.IOException;
@@ -14,14 +11,15 @@ import java.net.DatagramSocket;
 import java.net.Inet4Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.InterfaceAddress;
 import java.net.NetworkInterface;
+import java.net.StandardProtocolFamily;
+import java.nio.channels.DatagramChannel;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /**
  * This machine's IPv4 networks and IPv6 links. A thread of its own looks, since the kernel may keep
@@ -30,7 +28,9 @@ import java.util.Optional;
 public final class Interfaces implements AutoCloseable {
   private static final Duration GAP = Duration.ofSeconds(2);
 
-  /** Of networks, and of links. Each costs a small packet a try. Overflow drops the least likely. */
+  /**
+   * Of networks, and of links. Each costs a small packet a try. Overflow drops the least likely.
+   */
   static final int MAX_NETWORKS = 256;
 
   /** A longer prefix leaves no broadcast address. */
@@ -75,7 +75,9 @@ public final class Interfaces implements AutoCloseable {
   /** Throws unless this machine has that address now. */
   public static void require(Address own) throws IOException {
     InetAddress ip = Addresses.toSocket(own).getAddress();
-    if (!own.isWildcard() && !ip.isLoopbackAddress() && NetworkInterface.getByInetAddress(ip) == null) {
+    if (!own.isWildcard()
+        && !ip.isLoopbackAddress()
+        && NetworkInterface.getByInetAddress(ip) == null) {
       throw new IOException(
           "no interface of this machine has the address %s, so nothing can reach it there"
               .formatted(ip.getHostAddress()));
@@ -102,8 +104,9 @@ public final class Interfaces implements AutoCloseable {
   }
 
   /**
-   * This machine's addresses on the networks that have that broadcast address, if there are several,
-   * as where no interface has had an answer from DHCP. The kernel would choose only one of them.
+   * This machine's addresses on the networks that have that broadcast address, if there are
+   * several, as where no interface has had an answer from DHCP. The kernel would choose only one of
+   * them.
    */
   List<Address> sourcesOf(Address broadcast) {
     return ambiguous.getOrDefault(broadcast, List.of());

@@ -1,13 +1,13 @@
 package harrow.node.udp;
 
 import harrow.node.trouble.Trouble;
-import java.util.LinkedHashMap;
-import java.util.stream.Stream;
 import harrow.protocol.api.Address;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
 /**
  * Counts the datagrams that this machine's own kernel would not take, and logs why. To the protocol

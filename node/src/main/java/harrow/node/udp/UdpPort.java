@@ -1,11 +1,10 @@
 package harrow.node.udp;
 
 import harrow.node.trouble.Trouble;
-import java.util.stream.Stream;
-import harrow.protocol.api.LocalNetwork;
-import harrow.protocol.directory.Knocker;
 import harrow.protocol.api.Address;
+import harrow.protocol.api.LocalNetwork;
 import harrow.protocol.api.Protocol;
+import harrow.protocol.directory.Knocker;
 import harrow.protocol.station.Promised;
 import java.io.Closeable;
 import java.io.IOException;
@@ -20,8 +19,8 @@ import java.nio.channels.UnsupportedAddressTypeException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Carries all of a node's traffic. It never blocks: what cannot be sent is lost, as on a wire. */
@@ -139,7 +138,8 @@ public final class UdpPort implements Closeable {
     if (!listen.isWildcard()) {
       // The address may come later, from DHCP or a VPN. The option serves IPv6 too.
       Linux.descriptorOf(channel)
-          .ifPresent(socket -> new SocketOptions().set(socket, Linux.IPPROTO_IP, Linux.IP_FREEBIND, 1));
+          .ifPresent(
+              socket -> new SocketOptions().set(socket, Linux.IPPROTO_IP, Linux.IP_FREEBIND, 1));
     }
     return channel;
   }
@@ -155,7 +155,9 @@ public final class UdpPort implements Closeable {
   public long drainTo(Protocol protocol, LongSupplier clock, Rest rest) throws IOException {
     long nowUs = clock.getAsLong();
     Intake intake = new Intake(protocol, clock, rest, emptiedUs, nowUs);
-    drained = receiver.receive(MAX_DATAGRAMS_A_CYCLE, echoes.areAwaited() ? notingEchoes(intake) : intake);
+    drained =
+        receiver.receive(
+            MAX_DATAGRAMS_A_CYCLE, echoes.areAwaited() ? notingEchoes(intake) : intake);
     emptiedUs = drained < MAX_DATAGRAMS_A_CYCLE ? nowUs : emptiedUs;
     if (overflows != null) {
       overflows.look(nowUs);
@@ -219,7 +221,10 @@ public final class UdpPort implements Closeable {
     }
     // Only the likeliest network is judged, since a firewall may rightly shut the others.
     List<LocalNetwork> networks = interfaces.networks();
-    if (unsent() == unsent && !isFlooded() && !networks.isEmpty() && networks.getFirst().broadcast().equals(to)) {
+    if (unsent() == unsent
+        && !isFlooded()
+        && !networks.isEmpty()
+        && networks.getFirst().broadcast().equals(to)) {
       echoes.onSent(networks.getFirst(), nowUs());
     }
   }

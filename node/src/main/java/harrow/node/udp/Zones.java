@@ -33,7 +33,8 @@ public record Zones(Map<Address, String> named) {
   }
 
   static boolean isOne(NetworkInterface each) {
-    return each.inetAddresses().anyMatch(ip -> ip instanceof Inet6Address && ip.isLinkLocalAddress());
+    return each.inetAddresses()
+        .anyMatch(ip -> ip instanceof Inet6Address && ip.isLinkLocalAddress());
   }
 
   /** The interfaces that have a link-local IPv6 address now. */

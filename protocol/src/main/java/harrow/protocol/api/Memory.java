@@ -18,7 +18,8 @@ public record Memory(
     List<byte[]> revocations,
     Map<Address, String> names,
     Map<String, List<byte[]>> tables,
-    long uplinkRate, List<Whereabouts> members) {
+    long uplinkRate,
+    List<Whereabouts> members) {
   public static final Memory EMPTY = new Memory(List.of(), List.of());
 
   public Memory(List<Address> peers, List<byte[]> revocations) {

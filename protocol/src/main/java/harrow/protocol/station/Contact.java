@@ -1,8 +1,8 @@
 package harrow.protocol.station;
 
-import harrow.protocol.api.Whereabouts;
 import harrow.crypto.Names;
 import harrow.protocol.api.Address;
+import harrow.protocol.api.Whereabouts;
 import harrow.protocol.wire.MalformedException;
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param twoNetworks whether peers see it at both, so that either may be the one to dial
  */
 public record Contact(
-    String name, String site, Address address, @Nullable Address local, boolean twoNetworks) implements Whereabouts {
+    String name, String site, Address address, @Nullable Address local, boolean twoNetworks)
+    implements Whereabouts {
   /** No address begins with it, so a contact without a local address is none the longer. */
   private static final int LOCAL_FOLLOWS = 0;
 
