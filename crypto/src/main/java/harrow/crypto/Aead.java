@@ -1,5 +1,6 @@
 package harrow.crypto;
 
+import java.nio.ByteBuffer;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 public final class Aead {
   public static final int TAG_BYTES = 16;
 
-  private final byte[] nonce = new byte[Integer.BYTES + Long.BYTES];
+  static final int NONCE_BYTES = Integer.BYTES + Long.BYTES;
+
   private final long origin;
   private Suite.@Nullable Gcm gcm;
 
@@ -42,7 +44,7 @@ public final class Aead {
     Objects.checkFromIndexSize(adOff, adLen, ad.length);
     Objects.checkFromIndexSize(inOff, len, in.length);
     Objects.checkFromIndexSize(outOff, len + TAG_BYTES, out.length);
-    gcm().seal(nonce(lane, counter), ad, adOff, adLen, in, inOff, len, out, outOff);
+    gcm().seal(lane, counter, ad, adOff, adLen, in, inOff, len, out, outOff);
   }
 
   /**
@@ -67,7 +69,7 @@ public final class Aead {
     Objects.checkFromIndexSize(adOff, adLen, ad.length);
     Objects.checkFromIndexSize(inOff, len, in.length);
     Objects.checkFromIndexSize(outOff, len - TAG_BYTES, out.length);
-    return gcm().open(nonce(lane, counter), ad, adOff, adLen, in, inOff, len, out, outOff);
+    return gcm().open(lane, counter, ad, adOff, adLen, in, inOff, len, out, outOff);
   }
 
   /** Forgets the key. Any later use throws. */
@@ -85,10 +87,8 @@ public final class Aead {
     return gcm;
   }
 
-  private byte[] nonce(int lane, long counter) {
-    Hash.putInt(nonce, 0, lane);
-    Hash.putInt(nonce, Integer.BYTES, (int) (counter >>> Integer.SIZE));
-    Hash.putInt(nonce, 2 * Integer.BYTES, (int) counter);
-    return nonce;
+  /** Most significant byte first. */
+  static byte[] nonce(int lane, long counter) {
+    return ByteBuffer.allocate(NONCE_BYTES).putInt(lane).putLong(counter).array();
   }
 }

@@ -91,7 +91,8 @@ final class JavaSuite implements Suite {
 
     @Override
     public void seal(
-        byte[] nonce,
+        int lane,
+        long counter,
         byte[] ad,
         int adOff,
         int adLen,
@@ -101,7 +102,7 @@ final class JavaSuite implements Suite {
         byte[] out,
         int outOff) {
       try {
-        cipher.init(Cipher.ENCRYPT_MODE, key, new GCMParameterSpec(TAG_BITS, nonce));
+        cipher.init(Cipher.ENCRYPT_MODE, key, new GCMParameterSpec(TAG_BITS, Aead.nonce(lane, counter)));
         cipher.updateAAD(ad, adOff, adLen);
         cipher.doFinal(in, inOff, len, out, outOff);
       } catch (GeneralSecurityException e) {
@@ -111,7 +112,8 @@ final class JavaSuite implements Suite {
 
     @Override
     public boolean open(
-        byte[] nonce,
+        int lane,
+        long counter,
         byte[] ad,
         int adOff,
         int adLen,
@@ -121,7 +123,7 @@ final class JavaSuite implements Suite {
         byte[] out,
         int outOff) {
       try {
-        cipher.init(Cipher.DECRYPT_MODE, key, new GCMParameterSpec(TAG_BITS, nonce));
+        cipher.init(Cipher.DECRYPT_MODE, key, new GCMParameterSpec(TAG_BITS, Aead.nonce(lane, counter)));
         cipher.updateAAD(ad, adOff, adLen);
         cipher.doFinal(in, inOff, len, out, outOff);
         return true;

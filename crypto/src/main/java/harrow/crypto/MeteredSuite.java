@@ -17,6 +17,11 @@ record MeteredSuite(Suite suite) implements Suite {
   }
 
   @Override
+  public byte[] sha256(byte[] head, byte[] body) {
+    return CryptoMeter.isRunning() ? Suite.super.sha256(head, body) : suite.sha256(head, body);
+  }
+
+  @Override
   public byte[] hmacSha256(byte[] key, byte[] message) {
     return suite.hmacSha256(key, message);
   }

@@ -1,5 +1,7 @@
 package harrow.crypto;
 
+import org.bouncycastle.util.Arrays;
+
 /** The primitives of Harrow's one cipher suite. Implementations give identical bytes. */
 interface Suite {
   int KEY_BYTES = 32;
@@ -12,6 +14,11 @@ interface Suite {
   String name();
 
   byte[] sha256(byte[] message);
+
+  /** Of the one followed by the other. Neither is secret, so their copies need not be wiped. */
+  default byte[] sha256(byte[] head, byte[] body) {
+    return sha256(Arrays.concatenate(head, body));
+  }
 
   byte[] hmacSha256(byte[] key, byte[] message);
 
@@ -29,10 +36,11 @@ interface Suite {
   /** Keeps no reference to the key's array. */
   Gcm aes256Gcm(byte[] key);
 
-  /** One key's cipher. The caller has checked every range. */
+  /** One key's cipher, whose nonce is {@link Aead#nonce}. The caller has checked every range. */
   interface Gcm {
     void seal(
-        byte[] nonce,
+        int lane,
+        long counter,
         byte[] ad,
         int adOff,
         int adLen,
@@ -43,7 +51,8 @@ interface Suite {
         int outOff);
 
     boolean open(
-        byte[] nonce,
+        int lane,
+        long counter,
         byte[] ad,
         int adOff,
         int adLen,

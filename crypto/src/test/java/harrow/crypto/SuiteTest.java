@@ -80,11 +80,12 @@ class SuiteTest {
     assertThat(sodium.ed25519Public(key)).isEqualTo(publicKey);
     assertThat(sodium.ed25519Sign(key, publicKey, message)).isEqualTo(signature);
 
-    byte[] nonce = bytes(entropy, 12);
+    int lane = (int) entropy.nextLong();
+    long counter = entropy.nextLong();
     int adLen = length % 40;
     byte[] ad = bytes(entropy, 2 + adLen);
     byte[] sealed = new byte[3 + length + Aead.TAG_BYTES];
-    java.aes256Gcm(key).seal(nonce, ad, 2, adLen, message, 0, length, sealed, 3);
+    java.aes256Gcm(key).seal(lane, counter, ad, 2, adLen, message, 0, length, sealed, 3);
     for (Suite suite : List.of(java, sodium)) {
       assertThat(suite.ed25519Verify(publicKey, message, signature)).isTrue();
       assertThat(suite.ed25519Verify(publicKey, message, forged)).isFalse();
@@ -92,13 +93,13 @@ class SuiteTest {
       Suite.Gcm gcm = suite.aes256Gcm(key);
       byte[] inPlace = new byte[sealed.length];
       System.arraycopy(message, 0, inPlace, 3, length);
-      gcm.seal(nonce, ad, 2, adLen, inPlace, 3, length, inPlace, 3);
+      gcm.seal(lane, counter, ad, 2, adLen, inPlace, 3, length, inPlace, 3);
       assertThat(inPlace).isEqualTo(sealed);
 
       byte[] opened = new byte[length];
       inPlace[3 + length / 2] ^= 1;
-      assertThat(gcm.open(nonce, ad, 2, adLen, inPlace, 3, sealed.length - 3, opened, 0)).isFalse();
-      assertThat(gcm.open(nonce, ad, 2, adLen, sealed, 3, sealed.length - 3, opened, 0)).isTrue();
+      assertThat(gcm.open(lane, counter, ad, 2, adLen, inPlace, 3, sealed.length - 3, opened, 0)).isFalse();
+      assertThat(gcm.open(lane, counter, ad, 2, adLen, sealed, 3, sealed.length - 3, opened, 0)).isTrue();
       assertThat(opened).isEqualTo(message);
     }
   }

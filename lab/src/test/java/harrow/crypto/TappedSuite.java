@@ -86,7 +86,8 @@ public final class TappedSuite implements Suite {
   private record TappedGcm(Gcm real, Tap.Cipher tap) implements Gcm {
     @Override
     public void seal(
-        byte[] nonce,
+        int lane,
+        long counter,
         byte[] ad,
         int adOff,
         int adLen,
@@ -96,13 +97,14 @@ public final class TappedSuite implements Suite {
         byte[] out,
         int outOff) {
       byte[] plain = slice(in, inOff, len);
-      real.seal(nonce, ad, adOff, adLen, in, inOff, len, out, outOff);
-      tap.sealed(nonce, slice(ad, adOff, adLen), plain, slice(out, outOff, len + Aead.TAG_BYTES));
+      real.seal(lane, counter, ad, adOff, adLen, in, inOff, len, out, outOff);
+      tap.sealed(Aead.nonce(lane, counter), slice(ad, adOff, adLen), plain, slice(out, outOff, len + Aead.TAG_BYTES));
     }
 
     @Override
     public boolean open(
-        byte[] nonce,
+        int lane,
+        long counter,
         byte[] ad,
         int adOff,
         int adLen,
@@ -111,8 +113,8 @@ public final class TappedSuite implements Suite {
         int len,
         byte[] out,
         int outOff) {
-      tap.opened(nonce);
-      return real.open(nonce, ad, adOff, adLen, in, inOff, len, out, outOff);
+      tap.opened(Aead.nonce(lane, counter));
+      return real.open(lane, counter, ad, adOff, adLen, in, inOff, len, out, outOff);
     }
 
     @Override

@@ -112,7 +112,8 @@ enum Fault {
   /** All senders count their nonces in one lane. */
   SHARED_NONCES(
       List.of(Promise.ONLY_MEMBERS, Flaw.NONCE_USED_TWICE),
-      new Edit("crypto.Aead", "putInt(nonce, 0, lane)", "putInt(nonce, 0, 0)"));
+      new Edit("crypto.Aead", "gcm().seal(lane,", "gcm().seal(0,"),
+      new Edit("crypto.Aead", "gcm().open(lane,", "gcm().open(0,"));
 
   /** No fault: every variant has this, so that the attacker hears the cipher suite. */
   static final Edit TAP =

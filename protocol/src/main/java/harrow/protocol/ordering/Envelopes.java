@@ -12,7 +12,6 @@ import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Seals and opens one view's messages. */
@@ -159,21 +158,24 @@ final class Envelopes {
             new Payload(bytes, (bits & TEXT) != 0, (bits & STORED) != 0, (bits & PRESUMED) != 0),
             ages);
     require(bytes.length <= content.payload.maxBytes(), "payload too long");
-    Supplier<byte[]> statement = () -> statement(entry.lane(), entry.counter(), bits, content);
     boolean objection = (bits & OBJECTION) != 0;
     if (!sealedHere) {
       signatures.onReceived();
     }
     if (objection || signatures.areRequired()) {
       require(
-          signature != null && signatures.isSignedBy(entry.sender(), statement.get(), signature),
+          signature != null && signatures.isSignedBy(entry.sender(), statement(entry, bits, content), signature),
           "not signed by its sender");
       return new Opened(content, true, objection);
     }
     return new Opened(
         content,
-        sealedHere || (signature != null && signatures.proves(entry, statement, signature)),
+        sealedHere || (signature != null && signatures.proves(entry, () -> statement(entry, bits, content), signature)),
         false);
+  }
+
+  private byte[] statement(Entry entry, int bits, Content content) {
+    return statement(entry.lane(), entry.counter(), bits, content);
   }
 
   private byte[] statement(int lane, long counter, int bits, Content content) {

@@ -1,12 +1,11 @@
 package harrow.protocol.stability;
 
-import harrow.crypto.Hash;
+import harrow.crypto.HashChain;
 import harrow.crypto.PairKey;
 import harrow.protocol.frame.Digest;
 import harrow.protocol.frame.Entry;
 import harrow.protocol.frame.TagSum;
 import harrow.protocol.wire.Reader;
-import harrow.protocol.wire.Writer;
 import java.util.ArrayDeque;
 
 /**
@@ -21,6 +20,7 @@ final class History {
   private record Untagged(int sender, byte[] hash) {}
 
   private final Keyring keys;
+  private final HashChain chain;
   private final int members;
   private final int me;
   private final SumWindow tags = new SumWindow();
@@ -35,13 +35,13 @@ final class History {
     this.keys = keys;
     this.members = members;
     this.me = me;
+    chain = new HashChain("history", commitment);
     hash = commitment;
   }
 
   /** Returns the hash of the history that ends with this entry. */
   byte[] append(Entry entry, boolean withhold) {
-    byte[] nonce = new Writer(16).number(entry.lane()).number(entry.counter()).toBytes();
-    hash = Hash.of("history", hash, nonce, entry.sealed());
+    hash = chain.append(entry.lane(), entry.counter(), entry.sealed());
     length++;
     untagged.add(new Untagged(withhold ? WITHHELD : entry.sender(), hash));
     return hash;
