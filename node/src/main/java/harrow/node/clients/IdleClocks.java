@@ -24,6 +24,9 @@ final class IdleClocks {
   }
 
   void advance() {
+    if (unchecked.isEmpty()) {
+      return;
+    }
     long wallUs = desk.wallUs();
     unchecked.removeIf(group -> wallUs == 0 || bulk.checkClock(group, wallUs));
   }

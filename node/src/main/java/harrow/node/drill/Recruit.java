@@ -18,7 +18,6 @@ import harrow.protocol.api.Effects;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Memory;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
@@ -52,7 +51,7 @@ final class Recruit implements Outlet {
     viewSizes = new int[groups.size()];
     Self self = new Self(settings.identity().name(), address(), "", List.of());
     try {
-      writer = new NoticeWriter(OutputStream.nullOutputStream(), self);
+      writer = new NoticeWriter(self);
     } catch (IOException e) {
       throw new UncheckedIOException("writing to nowhere", e);
     }
@@ -118,7 +117,7 @@ final class Recruit implements Outlet {
       viewSizes[groups.indexOf(view.group())] = view.members().size();
     }
     try {
-      writer.write(notice);
+      var _ = writer.lineOf(notice);
     } catch (IOException e) {
       throw new UncheckedIOException("writing to nowhere", e);
     }

@@ -2,15 +2,12 @@ package harrow.node.socket;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Payload;
 import harrow.protocol.api.Result;
 import harrow.protocol.kept.LivePost;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.util.Base64;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -54,72 +51,63 @@ final class MessageWriter {
     }
   }
 
-  private final JsonGenerator json;
   private final LineWriter line;
   private final Map<String, Pieces> byGroup = new HashMap<>();
 
-  /** The generator writes to the same stream, and must hold nothing back between lines. */
-  MessageWriter(OutputStream out, JsonGenerator json) {
-    this.json = json;
-    line = new LineWriter(out, json);
+  MessageWriter(LineWriter line) {
+    this.line = line;
   }
 
   void write(Event.Message message, long clockMs) throws IOException {
-    line.raw(pieces(message.group(), message.view()).messageToSeq);
+    line.write(pieces(message.group(), message.view()).messageToSeq);
     line.number(message.seq());
-    line.raw(FROM);
+    line.write(FROM);
     line.string(message.from());
-    line.raw(message.proved() ? PROVED : UNPROVED);
+    line.write(message.proved() ? PROVED : UNPROVED);
     Payload payload = message.payload();
     if (payload.presumed()) {
-      line.raw(PRESUMED);
+      line.write(PRESUMED);
     }
     if (payload.stored()) {
       stored(message, clockMs);
     } else if (payload.text()) {
-      line.raw(TEXT);
+      line.write(TEXT);
       line.text(payload.bytes());
     } else {
-      line.raw(DATA);
-      line.plain(Base64.getEncoder().encode(payload.bytes()));
+      line.write(DATA);
+      line.data(payload.bytes());
     }
     if (message.dateMs().isPresent()) {
-      line.raw(DATE);
+      line.write(DATE);
       line.number(message.dateMs().getAsLong());
     }
     if (message.sureDateMs().isPresent()) {
-      line.raw(SURE_DATE);
+      line.write(SURE_DATE);
       line.number(message.sureDateMs().getAsLong());
     }
     if (message.earliestDateMs().isPresent()) {
-      line.raw(EARLIEST_DATE);
+      line.write(EARLIEST_DATE);
       line.number(message.earliestDateMs().getAsLong());
     }
-    end();
+    line.write(END);
   }
 
   void write(String group, String ref, Result.Stable stable) throws IOException {
     Pieces pieces = pieces(group, stable.view());
-    line.raw(pieces.outcomeToRef);
+    line.write(pieces.outcomeToRef);
     line.string(ref);
-    line.raw(pieces.stableToSeq);
+    line.write(pieces.stableToSeq);
     line.number(stable.seq());
-    end();
+    line.write(END);
   }
 
   private void stored(Event.Message message, long clockMs) throws IOException {
-    line.flush();
     if (LivePost.isIn(message.payload())) {
-      KeptWriter.live(json, message, clockMs);
+      KeptWriter.live(line.json, message, clockMs);
     } else {
-      StoreWriter.live(json, message.payload(), clockMs);
+      StoreWriter.live(line.json, message.payload(), clockMs);
     }
-    json.flush();
-  }
-
-  private void end() throws IOException {
-    line.raw(END);
-    line.flush();
+    line.json.flush();
   }
 
   private Pieces pieces(String group, String view) {

@@ -9,7 +9,7 @@ import harrow.protocol.api.Event;
 import harrow.protocol.api.Result;
 import harrow.protocol.api.Status;
 import java.io.IOException;
-import java.io.OutputStream;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -20,18 +20,26 @@ public final class NoticeWriter {
   private static final int PROTOCOL = 1;
   private static final HexFormat HEX = HexFormat.of();
 
+  private final LineWriter text;
   private final JsonGenerator json;
   private final MessageWriter messages;
   private final Self self;
 
-  public NoticeWriter(OutputStream out, Self self) throws IOException {
-    this.json = RequestParser.JSON.createGenerator(out);
-    this.self = self;
-    messages = new MessageWriter(out, json);
+  public NoticeWriter(Self self) throws IOException {
+    this(new LineWriter(), self);
   }
 
-  public void write(Notice notice) throws IOException {
+  NoticeWriter(LineWriter text, Self self) {
+    this.text = text;
+    this.self = self;
+    json = text.json;
+    messages = new MessageWriter(text);
+  }
+
+  public byte[] lineOf(Notice notice) throws IOException {
+    text.clear();
     write(notice, 0);
+    return Arrays.copyOf(text.array(), text.size());
   }
 
   /**

@@ -74,12 +74,10 @@ class PlainJsonTest {
 
   @Test
   void valuesAreWrittenAsJacksonWritesThem() throws IOException {
-    ByteArrayOutputStream ours = new ByteArrayOutputStream();
     ByteArrayOutputStream theirs = new ByteArrayOutputStream();
-    LineWriter line = new LineWriter(ours, RequestParser.JSON.createGenerator(ours));
+    LineWriter line = new LineWriter();
     JsonGenerator json = RequestParser.JSON.createGenerator(theirs);
-    long[] numbers = {0, 9, 10, 999, 1000, -1, Integer.MAX_VALUE, 1L << 31, Long.MIN_VALUE};
-    // The lengths put every kind of value across the end of the writer's buffer.
+    long[] numbers = {0, 9, 10, 999, 1000, -1, Integer.MAX_VALUE, 1L << 31, Long.MAX_VALUE, Long.MIN_VALUE};
     for (int length = 0; length < 1100; length++) {
       for (String last : new String[] {"", "\"", "\\", "\n", "é", "\ud800"}) {
         String text = "x".repeat(length) + last;
@@ -92,11 +90,13 @@ class PlainJsonTest {
         byte[] bytes = Arrays.copyOf(text.getBytes(UTF_8), text.length());
         line.text(bytes);
         json.writeString(new String(bytes, UTF_8));
+        line.data(bytes);
+        json.writeBinary(bytes);
       }
     }
-    line.flush();
     json.flush();
-    assertThat(Arrays.mismatch(ours.toByteArray(), theirs.toByteArray())).isEqualTo(-1);
+    byte[] ours = Arrays.copyOf(line.array(), line.size());
+    assertThat(Arrays.mismatch(ours, theirs.toByteArray())).isEqualTo(-1);
   }
 
   /** The bytes around the line must not be taken for part of it. */

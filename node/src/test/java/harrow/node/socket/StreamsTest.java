@@ -69,7 +69,7 @@ class StreamsTest {
   void theOutboxKeepsEveryByteThroughPartialWrites() throws IOException {
     Random random = new Random(1);
     ByteArrayOutputStream sent = new ByteArrayOutputStream();
-    NoticeWriter writer = new NoticeWriter(sent, ANA);
+    NoticeWriter writer = new NoticeWriter(ANA);
     ByteBuffer received = ByteBuffer.allocate(16 << 20);
     Outbox outbox = new Outbox(budget, new Page(ANA));
     Pipe pipe = Pipe.open();
@@ -80,7 +80,7 @@ class StreamsTest {
       for (int seq = 1; seq <= 2000 || outbox.bytes() > 0; seq++) {
         if (seq <= 2000) {
           Notice notice = message(seq, random.nextInt(seq % 10 == 0 ? Payload.MAX_BYTES : 100));
-          writer.write(notice);
+          sent.write(writer.lineOf(notice));
           outbox.add(notice);
         }
         outbox.drainTo(sink);
@@ -121,11 +121,9 @@ class StreamsTest {
 
   @Test
   void textThatIsNotUnicodeCannotBreakAClientsStream() throws IOException {
-    ByteArrayOutputStream out = new ByteArrayOutputStream();
     Payload hostile = new Payload(new byte[] {(byte) 0xe2, '"', '\n'}, true);
-    new NoticeWriter(out, ANA)
-        .write(new Notice.Message(new Event.Message("g", "v", 1, "bo/1", hostile)));
-    assertThat(out.toByteArray())
+    Notice notice = new Notice.Message(new Event.Message("g", "v", 1, "bo/1", hostile));
+    assertThat(new NoticeWriter(ANA).lineOf(notice))
         .isEqualTo(
             """
             {"event":"message","group":"g","view":"v","seq":1,"from":"bo/1","proved":false,"text":"\ufffd\\"\\n"}

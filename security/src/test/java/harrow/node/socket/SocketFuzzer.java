@@ -41,7 +41,7 @@ public final class SocketFuzzer implements Outlet, Lines.Sink {
 
   private final ByteArrayOutputStream answer = new ByteArrayOutputStream();
   private final NoticeWriter writer =
-      new NoticeWriter(answer, new Self("ana", LISTEN, "", List.of()));
+      new NoticeWriter(new Self("ana", LISTEN, "", List.of()));
   private final Switchboard switchboard = new Switchboard(SocketFuzzer::engine);
   private final Session session = switchboard.connect(this);
   private long nowUs;
@@ -109,7 +109,7 @@ public final class SocketFuzzer implements Outlet, Lines.Sink {
   @Override
   public void tell(Notice notice) {
     try {
-      writer.write(notice);
+      answer.write(writer.lineOf(notice));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
