@@ -102,7 +102,8 @@ final class JavaSuite implements Suite {
         byte[] out,
         int outOff) {
       try {
-        cipher.init(Cipher.ENCRYPT_MODE, key, new GCMParameterSpec(TAG_BITS, Aead.nonce(lane, counter)));
+        cipher.init(
+            Cipher.ENCRYPT_MODE, key, new GCMParameterSpec(TAG_BITS, Aead.nonce(lane, counter)));
         cipher.updateAAD(ad, adOff, adLen);
         cipher.doFinal(in, inOff, len, out, outOff);
       } catch (GeneralSecurityException e) {
@@ -123,7 +124,8 @@ final class JavaSuite implements Suite {
         byte[] out,
         int outOff) {
       try {
-        cipher.init(Cipher.DECRYPT_MODE, key, new GCMParameterSpec(TAG_BITS, Aead.nonce(lane, counter)));
+        cipher.init(
+            Cipher.DECRYPT_MODE, key, new GCMParameterSpec(TAG_BITS, Aead.nonce(lane, counter)));
         cipher.updateAAD(ad, adOff, adLen);
         cipher.doFinal(in, inOff, len, out, outOff);
         return true;

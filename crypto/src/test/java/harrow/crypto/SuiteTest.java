@@ -98,8 +98,10 @@ class SuiteTest {
 
       byte[] opened = new byte[length];
       inPlace[3 + length / 2] ^= 1;
-      assertThat(gcm.open(lane, counter, ad, 2, adLen, inPlace, 3, sealed.length - 3, opened, 0)).isFalse();
-      assertThat(gcm.open(lane, counter, ad, 2, adLen, sealed, 3, sealed.length - 3, opened, 0)).isTrue();
+      assertThat(gcm.open(lane, counter, ad, 2, adLen, inPlace, 3, sealed.length - 3, opened, 0))
+          .isFalse();
+      assertThat(gcm.open(lane, counter, ad, 2, adLen, sealed, 3, sealed.length - 3, opened, 0))
+          .isTrue();
       assertThat(opened).isEqualTo(message);
     }
   }

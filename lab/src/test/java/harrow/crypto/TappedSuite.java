@@ -98,7 +98,11 @@ public final class TappedSuite implements Suite {
         int outOff) {
       byte[] plain = slice(in, inOff, len);
       real.seal(lane, counter, ad, adOff, adLen, in, inOff, len, out, outOff);
-      tap.sealed(Aead.nonce(lane, counter), slice(ad, adOff, adLen), plain, slice(out, outOff, len + Aead.TAG_BYTES));
+      tap.sealed(
+          Aead.nonce(lane, counter),
+          slice(ad, adOff, adLen),
+          plain,
+          slice(out, outOff, len + Aead.TAG_BYTES));
     }
 
     @Override

@@ -129,6 +129,23 @@ enum Fault {
   static final Edit SEALS_AFTER_A_VERDICT =
       new Edit("protocol.ordering.View", "hold.impose();", "");
 
+  /** This and the next two are for {@link PlantedDataPathTest}. */
+  static final Edit LOST_MESSAGES_COUNT_AS_ARRIVED =
+      new Edit(
+          "protocol.link.Outbound",
+          "receipt.holds(sent.chunk.number())",
+          "(!lane.isInOrder() || receipt.holds(sent.chunk.number()))");
+
+  static final Edit ORDERED_COUNTS_AS_PROVED =
+      new Edit(
+          "protocol.stability.Verifier",
+          "return proved;",
+          "return Math.max(proved, lastUnproved());");
+
+  static final Edit SUMS_LEAVE_OUT_THE_CHILDREN =
+      new Edit(
+          "protocol.stability.Subtree", "TagSum.plus(sum, branch.sums().get(position))", "sum");
+
   /** What the checker counts without holding it to be a broken promise. */
   enum Symptom {
     EVICTION

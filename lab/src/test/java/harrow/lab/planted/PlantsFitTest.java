@@ -12,7 +12,13 @@ class PlantsFitTest {
   static Stream<List<Edit>> plants() {
     return Stream.concat(
         Stream.of(Fault.values()).map(fault -> fault.edits),
-        Stream.of(Fault.TAP, Fault.VIEW_OPENS_WITH_A_LEAVER, Fault.SEALS_AFTER_A_VERDICT)
+        Stream.of(
+                Fault.TAP,
+                Fault.VIEW_OPENS_WITH_A_LEAVER,
+                Fault.SEALS_AFTER_A_VERDICT,
+                Fault.LOST_MESSAGES_COUNT_AS_ARRIVED,
+                Fault.ORDERED_COUNTS_AS_PROVED,
+                Fault.SUMS_LEAVE_OUT_THE_CHILDREN)
             .map(List::of));
   }
 

@@ -77,7 +77,9 @@ class PlainJsonTest {
     ByteArrayOutputStream theirs = new ByteArrayOutputStream();
     LineWriter line = new LineWriter();
     JsonGenerator json = RequestParser.JSON.createGenerator(theirs);
-    long[] numbers = {0, 9, 10, 999, 1000, -1, Integer.MAX_VALUE, 1L << 31, Long.MAX_VALUE, Long.MIN_VALUE};
+    long[] numbers = {
+      0, 9, 10, 999, 1000, -1, Integer.MAX_VALUE, 1L << 31, Long.MAX_VALUE, Long.MIN_VALUE
+    };
     for (int length = 0; length < 1100; length++) {
       for (String last : new String[] {"", "\"", "\\", "\n", "é", "\ud800"}) {
         String text = "x".repeat(length) + last;

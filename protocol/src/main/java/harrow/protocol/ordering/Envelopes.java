@@ -164,13 +164,16 @@ final class Envelopes {
     }
     if (objection || signatures.areRequired()) {
       require(
-          signature != null && signatures.isSignedBy(entry.sender(), statement(entry, bits, content), signature),
+          signature != null
+              && signatures.isSignedBy(entry.sender(), statement(entry, bits, content), signature),
           "not signed by its sender");
       return new Opened(content, true, objection);
     }
     return new Opened(
         content,
-        sealedHere || (signature != null && signatures.proves(entry, () -> statement(entry, bits, content), signature)),
+        sealedHere
+            || (signature != null
+                && signatures.proves(entry, () -> statement(entry, bits, content), signature)),
         false);
   }
 

@@ -40,8 +40,7 @@ public final class SocketFuzzer implements Outlet, Lines.Sink {
   private static final ScratchStorage DISK = new ScratchStorage(IDENTITY);
 
   private final ByteArrayOutputStream answer = new ByteArrayOutputStream();
-  private final NoticeWriter writer =
-      new NoticeWriter(new Self("ana", LISTEN, "", List.of()));
+  private final NoticeWriter writer = new NoticeWriter(new Self("ana", LISTEN, "", List.of()));
   private final Switchboard switchboard = new Switchboard(SocketFuzzer::engine);
   private final Session session = switchboard.connect(this);
   private long nowUs;

@@ -1,0 +1,67 @@
+package harrow.lab.planted;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.lab.check.Checker;
+import harrow.lab.check.Verdict;
+import harrow.lab.plan.Plan;
+import harrow.lab.record.Promise;
+import harrow.lab.record.Recording;
+import harrow.lab.report.Measurements;
+import harrow.lab.report.Report;
+import harrow.lab.scenario.ScenarioParser;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The checker sees mistakes in a link's recovery from loss, and in the receipts. */
+class PlantedDataPathTest {
+  private static final String SCENARIO =
+      """
+      name = "lossy"
+      seed = 1
+      duration_s = 12
+      site = [{name = "s", count = 3, nodes = 3}]
+      link = [{between = ["*", "*"], rtt_ms = 100, loss_percent = 1}]
+      group = [{name = "g", size = 9, from = "*"}]
+      traffic = [{groups = "g", per_s = 200, bytes = 200}]
+      event = [{at_s = 6, do = "isolate", sites = "s-1", for_s = 3}]
+      """;
+
+  @Test
+  void nothingIsFoundWithoutAFault() {
+    Report report = run();
+
+    assertThat(report.detail().violations()).isEmpty();
+    assertThat(report.passed()).isTrue();
+  }
+
+  @Test
+  void aLinkThatRepairsNoMessagesIsCaught() {
+    Report report = run(Fault.LOST_MESSAGES_COUNT_AS_ARRIVED);
+
+    assertThat(report.messages().missed()).isPositive();
+    assertThat(report.violations().get(Promise.NODE_FAILURE.key())).isZero();
+  }
+
+  @Test
+  void anOutcomeWithoutItsProofIsCaught() {
+    Report report = run(Fault.ORDERED_COUNTS_AS_PROVED);
+
+    assertThat(report.violations().get(Promise.STABLE_IS_SAVED.key())).isPositive();
+  }
+
+  @Test
+  void aFalseSumOfTagsIsCaught() {
+    Report report = run(Fault.SUMS_LEAVE_OUT_THE_CHILDREN);
+
+    assertThat(report.messages().missed()).isPositive();
+    assertThat(report.violations().get(Promise.STABLE_IS_SAVED.key())).isZero();
+    assertThat(report.violations().get(Promise.NODE_FAILURE.key())).isZero();
+  }
+
+  private static Report run(Edit... edits) {
+    Recording run = Variant.runUntapped(List.of(edits), Plan.of(ScenarioParser.parse(SCENARIO), 1));
+    Measurements none = new Measurements("sim", List.of(), List.of(), List.of(), List.of());
+    return Verdict.of(run, new Checker(run).judgeAll(), none).report();
+  }
+}
