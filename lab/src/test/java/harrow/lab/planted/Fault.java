@@ -81,7 +81,8 @@ enum Fault {
           "Hoard.keep(station, memory.revocations()); for (byte[] statement : List.<byte[]>of()) {"),
       new Edit("protocol.Persistence", "station.effects.remember(latest);", ""),
       new Edit("protocol.Persistence", "(tables); station.effects.remember(memory);", "(tables);"),
-      new Edit("protocol.Persistence", "(members); station.effects.remember(memory);", "(members);"),
+      new Edit(
+          "protocol.Persistence", "(members); station.effects.remember(memory);", "(members);"),
       new Edit(
           "protocol.membership.Seat",
           "incarnation = new Incarnation(station.runKey.id(), station.nextJoin());",

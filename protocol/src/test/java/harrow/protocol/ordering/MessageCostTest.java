@@ -60,18 +60,18 @@ class MessageCostTest {
 
   @Test
   void aQuietGroupOnALocalNetwork() {
-    check(new Load(1, 3, MS / 10, 1, 50), new Cost(6.45, 6.75, 31_000));
+    check(new Load(1, 3, MS / 10, 1, 50), new Cost(6.45, 6.75, 29_300));
   }
 
   @Test
   void aBusyGroupOnALocalNetwork() {
-    check(new Load(1, 3, MS / 10, 1, 20_000), new Cost(5.45, 5.45, 22_500));
+    check(new Load(1, 3, MS / 10, 1, 20_000), new Cost(5.45, 5.45, 20_900));
   }
 
   /** Each node has about the deliveries of one of relief-300. */
   @Test
   void manyGroupsAcrossSites() {
-    check(new Load(4, 4, 40 * MS, 8, 700), new Cost(18.9, 9.15, 111_000));
+    check(new Load(4, 4, 40 * MS, 8, 700), new Cost(18.9, 9.15, 102_200));
   }
 
   private void check(Load load, Cost budget) {
