@@ -74,12 +74,15 @@ final class Persistence {
 
   /** These are saved at once, since a node may be killed just after it has met a member. */
   void keep(Map<String, List<byte[]>> tables) {
-    memory = memory.withTables(tables);
-    station.effects.remember(memory);
+    save(memory.withTables(tables));
   }
 
   void keep(List<Whereabouts> members) {
-    memory = memory.withMembers(members);
+    save(memory.withMembers(members));
+  }
+
+  private void save(Memory changed) {
+    memory = changed;
     station.effects.remember(memory);
   }
 
