@@ -1,7 +1,5 @@
 package harrow.crypto;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -40,7 +38,7 @@ public final class BundleFiles {
   }
 
   public static void save(Path file, Bundle bundle) throws CredentialException {
-    TextFiles.write(file, new String(bundle.encode(), ISO_8859_1), TextFiles.PUBLIC);
+    TextFiles.writePublic(file, bundle.encode());
   }
 
   /**
@@ -60,6 +58,7 @@ public final class BundleFiles {
 
   private static boolean link(Path file, Path existing) {
     try {
+      Files.deleteIfExists(file);
       Files.createLink(file, existing);
       return true;
     } catch (IOException _) {

@@ -196,14 +196,20 @@ public final class CertificateAuthority {
         .findFirst();
   }
 
+  /** Whether the ledger knows of no later credential of that name. */
+  public boolean isLatest(Credential credential) {
+    return isCurrent(credential) && entryOf(credential.name()).generation() == credential.generation();
+  }
+
   /** The latest of those that could share a group with a device that has these grants. */
   public Bundle peersFor(List<String> grants) {
-    List<Credential> peers =
-        issued.stream()
-            .filter(each -> isCurrent(each) && Names.overlap(each.grants(), grants))
-            .toList();
-    return Bundle.sign(
-        key, peers.subList(Math.max(0, peers.size() - Bundle.MAX_PEERS), peers.size()));
+    Preloads preloads = preloads();
+    return preloads.sign(preloads.chosenFor(grants));
+  }
+
+  /** The same for many devices at once, among the credentials that it has signed so far. */
+  public Preloads preloads() {
+    return new Preloads(key, issued.stream().filter(this::isCurrent).toList());
   }
 
   private boolean isCurrent(Credential credential) {

@@ -108,6 +108,11 @@ public final class Credential {
     return Names.coverAll(grants, other.grants);
   }
 
+  /** Those of these grants that lie within none of the other's. */
+  public List<String> grantsBeyond(Credential other) {
+    return grants.stream().filter(each -> !Names.coverAll(other.grants, List.of(each))).toList();
+  }
+
   /** Credentials of one name and block are revoked together. */
   public int block() {
     return generation / BLOCK;

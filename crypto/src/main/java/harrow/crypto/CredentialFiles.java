@@ -32,9 +32,13 @@ public final class CredentialFiles {
   private CredentialFiles() {}
 
   public static Identity loadIdentity(Path directory) throws CredentialException {
+    return loadIdentity(directory, directory.resolve(DEVICE_KEY));
+  }
+
+  /** The same for files that were issued again, and have yet to be put beside their key. */
+  public static Identity loadIdentity(Path directory, Path keyFile) throws CredentialException {
     Authority authority = loadAuthority(directory);
     Credential credential = loadCredential(directory.resolve(CREDENTIAL), authority);
-    Path keyFile = directory.resolve(DEVICE_KEY);
     DeviceKey key = loadDeviceKey(keyFile);
     if (!key.owns(credential)) {
       throw new CredentialException(
@@ -70,21 +74,28 @@ public final class CredentialFiles {
 
   /** Gives a device the key that was drafted for that credential, by this run or a failed one. */
   public static void finishKey(Path directory, Credential credential) throws IOException {
-    Path draft = directory.resolve(DRAFT_KEY);
-    if (Files.exists(draft) && loadDeviceKey(draft).owns(credential)) {
-      Files.move(draft, directory.resolve(DEVICE_KEY));
+    if (holdsDraftKey(directory, credential)) {
+      Files.move(directory.resolve(DRAFT_KEY), directory.resolve(DEVICE_KEY));
       DirectorySync.force(directory);
     }
   }
 
+  /** Whether {@link #finishKey} has yet to give the device its key. */
+  public static boolean holdsDraftKey(Path directory, Credential credential)
+      throws CredentialException {
+    Path draft = directory.resolve(DRAFT_KEY);
+    return Files.exists(draft) && loadDeviceKey(draft).owns(credential);
+  }
+
+  /** The credential comes last, so the files beside it are never older than it is. */
   public static void savePublicFiles(
       Path directory, Credential credential, Authority authority, Optional<Pass> pass)
       throws CredentialException {
-    replaceCredential(directory.resolve(CREDENTIAL), credential);
     saveAuthority(directory, authority);
     if (pass.isPresent()) {
       pass.get().save(directory);
     }
+    replaceCredential(directory.resolve(CREDENTIAL), credential);
   }
 
   public static void replaceCredential(Path file, Credential credential)

@@ -11,7 +11,7 @@ import java.util.List;
 public record Inheritance(List<Secret> secrets) {
   static final Inheritance NONE = new Inheritance(List.of());
 
-  private static final String FILE = "inheritance";
+  public static final String FILE = "inheritance";
   private static final String KIND = "inheritance-1";
 
   /** There is none if the file is damaged, or another key's. The node then refuses to start. */

@@ -16,6 +16,11 @@ public record LedgerEntry(
 
   static final LedgerEntry UNUSED = new LedgerEntry(NONE, false, Optional.empty(), NONE);
 
+  /** Whether it is known to have been issued, and has not been revoked. */
+  public boolean isInUse() {
+    return generation != NONE && !revoked;
+  }
+
   LedgerEntry withIssued(Credential credential) {
     return new LedgerEntry(
         Math.max(generation, credential.generation()),

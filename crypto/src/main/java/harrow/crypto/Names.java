@@ -67,12 +67,14 @@ public final class Names {
     return others.stream().allMatch(other -> globs.stream().anyMatch(glob -> covers(glob, other)));
   }
 
-  /** Whether some name could match a glob of each list. It may err towards yes. */
-  static boolean overlap(List<String> globs, List<String> others) {
-    return globs.stream().anyMatch(glob -> others.stream().anyMatch(other -> overlap(glob, other)));
-  }
-
-  private static boolean overlap(String a, String b) {
+  /** Whether some name could match both globs. It may err towards yes. */
+  static boolean overlap(String a, String b) {
+    if (!agreeUpToAStar(a, 0, b, 0, 1) || !agreeUpToAStar(a, a.length() - 1, b, b.length() - 1, -1)) {
+      return false;
+    } else if (a.contains("*") && b.contains("*")) {
+      // Between ends that agree, each glob's stars can take whatever the other asks for.
+      return true;
+    }
     // Each cell says whether what is left of the two globs from there on can match the same text.
     boolean[][] meet = new boolean[a.length() + 1][b.length() + 1];
     for (int i = a.length(); i >= 0; i--) {
@@ -89,6 +91,19 @@ public final class Names {
       }
     }
     return meet[0][0];
+  }
+
+  private static boolean agreeUpToAStar(String a, int i, String b, int j, int step) {
+    for (; i >= 0 && j >= 0 && i < a.length() && j < b.length(); i += step, j += step) {
+      char x = a.charAt(i);
+      char y = b.charAt(j);
+      if (x == '*' || y == '*') {
+        break;
+      } else if (x != y && x != '?' && y != '?') {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static String check(String what, String text, String wildcards) {

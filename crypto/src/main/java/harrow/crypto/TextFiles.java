@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -81,6 +82,20 @@ public final class TextFiles {
   /** Replaces a file of ASCII that only its owner may read, whole or not at all, and syncs it. */
   public static void writePrivate(Path file, String text) throws CredentialException {
     write(file, text, OWNER_ONLY);
+  }
+
+  /** Replaces a file that anyone may read, whole or not at all, and syncs it. */
+  public static void writePublic(Path file, byte[] bytes) throws CredentialException {
+    write(file, new String(bytes, ISO_8859_1), PUBLIC);
+  }
+
+  /** Deletes what a killed writer has left in a directory, which may be a copy of a key. */
+  public static void sweep(Path directory) throws IOException {
+    try (DirectoryStream<Path> drafts = Files.newDirectoryStream(directory, ".[0-9]*.tmp")) {
+      for (Path draft : drafts) {
+        Files.deleteIfExists(draft);
+      }
+    }
   }
 
   /** Waits until no other process has that file, which it makes if need be. Closing frees it. */

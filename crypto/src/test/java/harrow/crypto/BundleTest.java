@@ -26,6 +26,9 @@ class BundleTest {
     "ops-*, medics-*, false",
     "*-north, *-south, false",
     "ops-?, ops-??, false",
+    "dm.ana.*, dm.*.ben, true",
+    "a*b*c, a?*x*c, true",
+    "a*b*c, axc, false",
     "o?s, *s, true",
     "*, medics, true"
   })

@@ -14,12 +14,15 @@ import picocli.CommandLine.Command;
     footer = {
       "  harrow ca init ca",
       "  harrow ca issue ca --groups 'ops-*' --groups medics --out keys ana ben",
+      "  harrow ca apply ca roster.csv --out keys",
       "  harrow ca show keys/ana",
       "  harrow ca revoke ca ben && harrow ca announce ben.revocation"
     },
     subcommands = {
       InitCommand.class,
       IssueCommand.class,
+      ApplyCommand.class,
+      InstallCommand.class,
       RequestCommand.class,
       SignCommand.class,
       GrantCommand.class,

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -76,17 +77,19 @@ final class Enrolment {
    * Enters the device's credential, if one lies in that directory. It tells a ledger the key of a
    * name that a deputy, another copy or an earlier version has issued.
    */
-  static void consult(CertificateAuthority ca, Path directory, String name) {
+  static Optional<Credential> consult(CertificateAuthority ca, Path directory, String name) {
     try {
       Credential held =
           CredentialFiles.loadCredential(
               directory.resolve(CredentialFiles.CREDENTIAL), ca.authority());
       if (held.name().equals(name)) {
         ca.acknowledge(held);
+        return Optional.of(held);
       }
     } catch (CredentialException absentOrForeign) {
       // The ledger must then know the key itself.
     }
+    return Optional.empty();
   }
 
   /** A request chooses the name, and so the directory: it must not spoil another device's. */

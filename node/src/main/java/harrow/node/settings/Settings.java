@@ -171,7 +171,7 @@ public record Settings(
     return path;
   }
 
-  private static String site(String site) throws IOException {
+  public static String site(String site) throws IOException {
     if (site.length() > Names.MAX_BYTES || !site.chars().allMatch(c -> c >= ' ' && c <= '~')) {
       throw new IOException("a site is at most " + Names.MAX_BYTES + " plain ASCII characters");
     }

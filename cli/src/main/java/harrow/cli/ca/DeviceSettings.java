@@ -1,0 +1,89 @@
+package harrow.cli.ca;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.dataformat.toml.TomlMapper;
+import harrow.crypto.Credential;
+import harrow.crypto.SavedText;
+import harrow.crypto.TextFiles;
+import harrow.node.settings.ConfigFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The settings in a device's {@code harrow.toml}. They are only ever laid over those that a file
+ * has, so that a setting of which the roster says nothing, such as {@code signed_groups}, stays.
+ */
+record DeviceSettings(ObjectNode table) {
+  static final String FILE = "harrow.toml";
+
+  private static final String CREDENTIALS = "credentials";
+  private static final TomlMapper TOML = new TomlMapper();
+
+  static DeviceSettings of(RosterFile.Row row) {
+    ObjectNode table = TOML.createObjectNode().put(CREDENTIALS, ".");
+    row.join().ifPresent(groups -> groups.forEach(table.putArray("groups")::add));
+    row.site().ifPresent(site -> table.put("site", site));
+    row.peers().ifPresent(peers -> peers.forEach(table.putArray("peers")::add));
+    return new DeviceSettings(table);
+  }
+
+  /** A file that is absent has none, and one that a node could not read is refused. */
+  static DeviceSettings read(Path file) throws IOException {
+    ObjectNode table = TOML.createObjectNode();
+    if (!Files.notExists(file)) {
+      var _ = ConfigFile.read(file);
+      for (var each : TOML.readTree(SavedText.read(file)).properties()) {
+        table.set(each.getKey().equals("peer") ? "peers" : each.getKey(), each.getValue());
+      }
+    }
+    return new DeviceSettings(table);
+  }
+
+  DeviceSettings over(DeviceSettings earlier) {
+    return new DeviceSettings(earlier.table.deepCopy().setAll(table));
+  }
+
+  DeviceSettings withCredentials(String directory) {
+    return new DeviceSettings(table.deepCopy().put(CREDENTIALS, directory));
+  }
+
+  String credentialsOr(String usual) {
+    return table.path(CREDENTIALS).asText(usual);
+  }
+
+  List<String> groups() {
+    List<String> groups = new ArrayList<>();
+    table.path("groups").forEach(group -> groups.add(group.asText()));
+    return groups;
+  }
+
+  /** A node does not start if it is to stay in a group that it is not granted. */
+  void requireGranted(Credential credential, Path file) throws IOException {
+    for (String group : groups()) {
+      if (!credential.grants(group)) {
+        throw new IOException(
+            "the settings would have %s join %s, which it is not granted: give the roster a column `join`, or mend `groups` in %s"
+                .formatted(credential.name(), group, file));
+      }
+    }
+  }
+
+  /** The names of the settings that the other lacks, or has otherwise. */
+  List<String> changesFrom(DeviceSettings earlier) {
+    return table
+        .propertyStream()
+        .filter(each -> !each.getValue().equals(earlier.table.get(each.getKey())))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  void save(Path file) throws IOException {
+    TextFiles.writePublic(file, TOML.writeValueAsString(table).getBytes(UTF_8));
+  }
+}
