@@ -95,13 +95,13 @@ class RosterIT {
   private static void givePackage(Laptop laptop) {
     laptop.run(
         """
-        mkdir -p etc/harrow bin /run/systemd/system /run/harrow
-        cp -a /etc/alternatives etc/
-        printf 'root:x:0:0::/:\\nharrow:x:0:0::/:\\n' > etc/passwd
-        cp %s/packaging/harrow.toml etc/harrow/
+        mkdir -p /run/etc/harrow bin /run/systemd/system /run/harrow
+        cp -a /etc/alternatives /run/etc/
+        printf 'root:x:0:0::/:\\nharrow:x:0:0::/:\\n' > /run/etc/passwd
+        cp %s/packaging/harrow.toml /run/etc/harrow/
         printf '#!/bin/sh\\necho "$@" >> ~/asked\\n' > bin/systemctl
         chmod +x bin/systemctl
-        mount --bind etc /etc
+        mount --bind /run/etc /etc
         mount -t tmpfs lib /var/lib
         """
             .formatted(Field.ROOT));
