@@ -27,7 +27,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** {@code ca apply} and {@code ca install}. In a command line, {@code ~} is the test's directory. */
+/**
+ * {@code ca apply} and {@code ca install}. In a command line, {@code ~} is the test's directory.
+ */
 class RosterTest {
   private record Run(int exit, String out, String err) {}
 

@@ -198,7 +198,8 @@ public final class CertificateAuthority {
 
   /** Whether the ledger knows of no later credential of that name. */
   public boolean isLatest(Credential credential) {
-    return isCurrent(credential) && entryOf(credential.name()).generation() == credential.generation();
+    return isCurrent(credential)
+        && entryOf(credential.name()).generation() == credential.generation();
   }
 
   /** The latest of those that could share a group with a device that has these grants. */

@@ -69,7 +69,8 @@ public final class Names {
 
   /** Whether some name could match both globs. It may err towards yes. */
   static boolean overlap(String a, String b) {
-    if (!agreeUpToAStar(a, 0, b, 0, 1) || !agreeUpToAStar(a, a.length() - 1, b, b.length() - 1, -1)) {
+    if (!agreeUpToAStar(a, 0, b, 0, 1)
+        || !agreeUpToAStar(a, a.length() - 1, b, b.length() - 1, -1)) {
       return false;
     } else if (a.contains("*") && b.contains("*")) {
       // Between ends that agree, each glob's stars can take whatever the other asks for.

@@ -85,9 +85,13 @@ final class ApplyCommand implements Callable<Integer> {
         carryOut(needed, open);
       }
       int fresh = namesOf(needed, each -> each.newKey().isPresent()).size();
-      say().printf(
-          "%s: %d new, %d changed, %d unchanged%n",
-          dryRun ? "dry run, nothing written" : "done", fresh, needed.size() - fresh, all.size() - needed.size());
+      say()
+          .printf(
+              "%s: %d new, %d changed, %d unchanged%n",
+              dryRun ? "dry run, nothing written" : "done",
+              fresh,
+              needed.size() - fresh,
+              all.size() - needed.size());
     }
     return 0;
   }
@@ -107,9 +111,11 @@ final class ApplyCommand implements Callable<Integer> {
     if (!problems.isEmpty()) {
       problems.entrySet().stream()
           .limit(MOST_PROBLEMS)
-          .forEach(it -> err().println(Words.plain(file + ":" + it.getKey() + ": " + it.getValue())));
+          .forEach(
+              it -> err().println(Words.plain(file + ":" + it.getKey() + ": " + it.getValue())));
       throw new IOException(
-          "%s has %s, so nothing was written".formatted(file, Words.count(problems.size(), "bad row")));
+          "%s has %s, so nothing was written"
+              .formatted(file, Words.count(problems.size(), "bad row")));
     }
     return changes;
   }
@@ -125,7 +131,8 @@ final class ApplyCommand implements Callable<Integer> {
     open.saveLedger();
     open.saveIssued();
     if (!noPreload && !ca.isDeputy()) {
-      List<Credential> stale = changes.stream().filter(Change::stale).map(Change::credential).toList();
+      List<Credential> stale =
+          changes.stream().filter(Change::stale).map(Change::credential).toList();
       Chore.write(
           "lists of peers written",
           ca.preloads().batchesOf(stale),

@@ -65,7 +65,9 @@ final class InstallCommand implements Callable<Integer> {
     String place = earlier.credentialsOr("credentials");
     Path target = file.resolveSibling(place);
     DeviceSettings settings =
-        DeviceSettings.read(source.resolve(DeviceSettings.FILE)).over(earlier).withCredentials(place);
+        DeviceSettings.read(source.resolve(DeviceSettings.FILE))
+            .over(earlier)
+            .withCredentials(place);
     Identity identity = check(target);
     settings.requireGranted(identity.credential(), file);
 
@@ -75,18 +77,21 @@ final class InstallCommand implements Callable<Integer> {
     if (!settings.equals(earlier)) {
       if (Files.exists(file)) {
         // Comments are not carried over.
-        TextFiles.writePublic(file.resolveSibling(DeviceSettings.FILE + ".old"), Files.readAllBytes(file));
+        TextFiles.writePublic(
+            file.resolveSibling(DeviceSettings.FILE + ".old"), Files.readAllBytes(file));
       }
       settings.save(file);
       say.println("set " + String.join(", ", settings.changesFrom(earlier)) + " in " + file);
     }
     for (String group : earlier.groups()) {
       if (!settings.groups().contains(group)) {
-        say.printf("%s is missed in %s until you run `harrow leave %2$s`%n", identity.name(), group);
+        say.printf(
+            "%s is missed in %s until you run `harrow leave %2$s`%n", identity.name(), group);
       }
     }
     if (Files.exists(source.resolve(DEVICE_KEY)) && !Files.isSameFile(source, target)) {
-      say.println("delete " + source.resolve(DEVICE_KEY) + ", since whoever reads it is this device");
+      say.println(
+          "delete " + source.resolve(DEVICE_KEY) + ", since whoever reads it is this device");
     }
     say.println(
         to == null && Service.restart()
@@ -98,7 +103,8 @@ final class InstallCommand implements Callable<Integer> {
   /** Returns what the node would be, unless that would cost the device what it has. */
   private Identity check(Path target) throws IOException {
     Credential offered =
-        CredentialFiles.loadCredential(source.resolve(CREDENTIAL), CredentialFiles.loadAuthority(source));
+        CredentialFiles.loadCredential(
+            source.resolve(CREDENTIAL), CredentialFiles.loadAuthority(source));
     if (CredentialFiles.holdsAnotherKey(target, offered.keys())) {
       throw new IOException(
           "%s holds another key than that of %s, and a key is never overwritten: bring this device's own directory, or move that one away"
@@ -115,7 +121,8 @@ final class InstallCommand implements Callable<Integer> {
     if (installedIn(target).orElse(null) instanceof Identity present) {
       if (!present.name().equals(identity.name())
           || !present.authority().fingerprint().equals(identity.authority().fingerprint())) {
-        throw new IOException(target + " is enrolled under another name or authority: move it away first");
+        throw new IOException(
+            target + " is enrolled under another name or authority: move it away first");
       } else if (present.credential().isLaterOfSameDevice(offered)) {
         throw new IOException(
             "%s has a later credential than %s: bring the latest".formatted(target, source));
@@ -143,7 +150,8 @@ final class InstallCommand implements Callable<Integer> {
     }
     Path key = target.resolve(DEVICE_KEY);
     if (Files.notExists(key)) {
-      CredentialFiles.saveDeviceKey(target, CredentialFiles.loadDeviceKey(source.resolve(DEVICE_KEY)));
+      CredentialFiles.saveDeviceKey(
+          target, CredentialFiles.loadDeviceKey(source.resolve(DEVICE_KEY)));
     }
     if (owner.isPresent()) {
       Service.give(key, owner.get());

@@ -67,7 +67,8 @@ final class RosterFile {
         }
       }
     }
-    throw new IOException(file + " has no header: begin it with a row such as " + String.join(",", COLUMNS));
+    throw new IOException(
+        file + " has no header: begin it with a row such as " + String.join(",", COLUMNS));
   }
 
   /** The rows that have no problem. */
@@ -88,7 +89,8 @@ final class RosterFile {
   private static Optional<Integer> split(String text, char separator, List<Cells> table)
       throws IOException {
     int line = 1;
-    try (CsvParser parser = new CsvFactory().enable(CsvParser.Feature.TRIM_SPACES).createParser(text)) {
+    try (CsvParser parser =
+        new CsvFactory().enable(CsvParser.Feature.TRIM_SPACES).createParser(text)) {
       parser.setSchema(CsvSchema.emptySchema().withColumnSeparator(separator));
       while (parser.nextToken() == JsonToken.START_ARRAY) {
         List<String> texts = new ArrayList<>();
@@ -112,7 +114,8 @@ final class RosterFile {
     for (Cells cells : above) {
       // A title has one cell. Sorting a sheet can put a device here, which must not go unnoticed.
       if (cells.texts().stream().filter(each -> !each.isEmpty()).count() > 1) {
-        problems.put(cells.line(), "only a title may stand above the header, in line " + heading.line());
+        problems.put(
+            cells.line(), "only a title may stand above the header, in line " + heading.line());
       }
     }
     for (String column : COLUMNS) {

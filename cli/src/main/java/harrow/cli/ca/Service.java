@@ -28,7 +28,8 @@ final class Service {
     try {
       return DIRECTORY.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName(NAME);
     } catch (UserPrincipalNotFoundException e) {
-      throw new IOException("there is no account " + NAME + ": install the package, or give --to", e);
+      throw new IOException(
+          "there is no account " + NAME + ": install the package, or give --to", e);
     }
   }
 

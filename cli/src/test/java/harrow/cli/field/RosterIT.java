@@ -71,7 +71,8 @@ class RosterIT {
             .collect(Collectors.joining("", "name,groups,join\n", "")));
     try (Field field = new Field(dir)) {
       field.ana.run("harrow ca init ca");
-      for (String stage : new String[] {"checked: 500", "begun: 500", "begun: 1000", "finished: 500"}) {
+      for (String stage :
+          new String[] {"checked: 500", "begun: 500", "begun: 1000", "finished: 500"}) {
         field.ana.start("exec " + APPLY).shows(stage + " of|done: ").kill();
       }
       assertThat(field.ana.run(APPLY).err()).doesNotContain("warning");
