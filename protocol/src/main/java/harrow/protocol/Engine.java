@@ -457,7 +457,7 @@ public final class Engine implements Protocol {
 
   @Override
   public int pressure() {
-    return station.agenda.forcedPressure();
+    return Math.min(station.agenda.shortage().code(), MOST_PRESSURE);
   }
 
   private boolean belongsTo(String group) {

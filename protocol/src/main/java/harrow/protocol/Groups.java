@@ -10,7 +10,6 @@ import harrow.protocol.link.Links;
 import harrow.protocol.link.Urgency;
 import harrow.protocol.membership.Group;
 import harrow.protocol.station.Contact;
-import harrow.protocol.station.Starvation;
 import harrow.protocol.station.Station;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -99,7 +98,7 @@ final class Groups {
 
   /** Each group in turn has the first call on what is scarce. */
   void takeTurns() {
-    boolean spent = station.checks.refill(Starvation.isShownBy(station.agenda.pressure()));
+    boolean spent = station.checks.refill(station.agenda.level().isStarved());
     favoursKeys = spent && station.isChangingViews && !favoursKeys;
     if (favoursKeys) {
       return;

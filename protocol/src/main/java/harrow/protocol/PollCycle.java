@@ -50,7 +50,7 @@ final class PollCycle {
   }
 
   long restsUntilUs() {
-    return hurried ? Agenda.LONG_AGO : station.agenda.nextPollUs();
+    return station.agenda.restsUntilUs(hurried);
   }
 
   /** Gives a turn to the links, services and groups that are due, and then sends. */

@@ -14,6 +14,8 @@ public interface Protocol {
   /** No datagram is longer: it fits a 1,500-byte MTU under IPv6. */
   int MAX_DATAGRAM_BYTES = 1452;
 
+  int MOST_PRESSURE = 3;
+
   /** A datagram arrived. The array may be reused as soon as this returns. */
   void receive(long nowUs, Address from, byte[] datagram, int length);
 
@@ -98,7 +100,7 @@ public interface Protocol {
   long advance(long nowUs);
 
   /**
-   * Inputs may be left unread until this time, which is past or a few milliseconds off. They would
+   * Inputs may be left unread until this time, which is past or up to a tenth of a second off. They would
    * only be batched until then, and each wake-up costs.
    */
   default long restsUntilUs() {
@@ -111,7 +113,7 @@ public interface Protocol {
   /** The next datagram to {@link #receive} had by that time been in the socket for so long. */
   default void waited(long nowUs, long forUs) {}
 
-  /** How short of processor time the node is: 0 if it is not, and at most 3. */
+  /** How short of processor time the node is: 0 if it is not, and at most {@link #MOST_PRESSURE}. */
   default int pressure() {
     return 0;
   }

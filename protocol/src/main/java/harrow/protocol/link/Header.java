@@ -1,5 +1,6 @@
 package harrow.protocol.link;
 
+import harrow.protocol.station.Level;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
@@ -54,15 +55,15 @@ record Header(
   private static final int SIZE = 8;
   private static final int UPLINK = 16;
   private static final int RECEIPTS = 32;
-  private static final int PRESSURE_SHIFT = 6;
+  private static final int LEVEL_SHIFT = 6;
 
   // These are the lowest bits of the epoch's number.
   private static final int EXPRESS = 1;
   private static final int BEAT = 2;
   private static final int EXPECTED = 4;
 
-  /** The third bit of the pressure, for which the flags have no room. */
-  private static final int STARVED = 8;
+  /** The third bit of the level, for which the flags have no room. */
+  private static final int HIGH_LEVEL = 8;
 
   /** That of the express lane takes no room until the lane is used. */
   record Receipts(Receipt control, Receipt messages, Receipt express) {}
@@ -70,13 +71,13 @@ record Header(
   /**
    * What the sender can afford.
    *
-   * @param pressure how short of processor time it is
+   * @param level of its load
    * @param rate the bytes a second that its uplink is known to carry, or 0 towards a near peer
    * @param gapUs how far apart it wants the packets that carry no messages
    * @param expected a higher rate that no traffic has shown yet (L18), or 0
    */
-  record Means(int pressure, long rate, long gapUs, long expected) {
-    static final Means UNKNOWN = new Means(0, 0, 0, 0);
+  record Means(Level level, long rate, long gapUs, long expected) {
+    static final Means UNKNOWN = new Means(Level.IDLE, 0, 0, 0);
   }
 
   /** The longest interval up to that which a header can bear: four bits of milliseconds. */
@@ -108,7 +109,7 @@ record Header(
   /** With the receipts and the uplink of an earlier header. */
   Header completedBy(Header earlier) {
     Means known =
-        new Means(means.pressure, earlier.means.rate, earlier.means.gapUs, earlier.means.expected);
+        new Means(means.level, earlier.means.rate, earlier.means.gapUs, earlier.means.expected);
     return new Header(
         probe,
         padded,
@@ -137,11 +138,11 @@ record Header(
             | (sizeHeard > 0 ? SIZE : 0)
             | (means.rate > 0 ? UPLINK : 0)
             | (receipts != null ? RECEIPTS : 0)
-            | (means.pressure & 3) << PRESSURE_SHIFT);
+            | (means.level.code() & 3) << LEVEL_SHIFT);
     boolean express = receipts != null && !receipts.express.equals(Receipt.EMPTY);
     out.number(
             epoch << 4
-                | (means.pressure > 3 ? STARVED : 0)
+                | (means.level.code() > 3 ? HIGH_LEVEL : 0)
                 | (means.expected > 0 ? EXPECTED : 0)
                 | (beatUs != NONE ? BEAT : 0)
                 | (express ? EXPRESS : 0))
@@ -183,7 +184,7 @@ record Header(
     boolean uplink = (flags & UPLINK) != 0;
     Means means =
         new Means(
-            flags >> PRESSURE_SHIFT | ((head & STARVED) != 0 ? 4 : 0),
+            Level.of(flags >> LEVEL_SHIFT | ((head & HIGH_LEVEL) != 0 ? 4 : 0)),
             uplink ? in.roughly() : 0,
             uplink ? in.roughly() : 0,
             (head & EXPECTED) != 0 ? in.roughly() : 0);

@@ -2,6 +2,7 @@ package harrow.protocol.link;
 
 import static harrow.protocol.station.Agenda.LONG_AGO;
 
+import harrow.protocol.station.Level;
 import harrow.crypto.Credential;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Protocol;
@@ -10,7 +11,6 @@ import harrow.protocol.session.Session;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Contact;
 import harrow.protocol.station.Promised;
-import harrow.protocol.station.Starvation;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -266,13 +266,13 @@ public final class Link implements Channel {
   }
 
   /** How short of processor time the peer last said that it was (L14). */
-  public int peerPressure() {
-    return path.peerPressure();
+  public Level peerLevel() {
+    return path.peerLevel();
   }
 
   /** L20: whether this node or the peer should be spared all that can wait. */
   public boolean hasStarvedEnd() {
-    return Starvation.isShownBy(Math.max(agenda.pressure(), path.peerPressure()));
+    return agenda.level().max(path.peerLevel()).isStarved();
   }
 
   /** Since when it has answered without a break. */

@@ -2,7 +2,8 @@ package harrow.protocol.link;
 
 import static harrow.protocol.link.Distance.NEAR_US;
 
-import harrow.protocol.station.Starvation;
+import harrow.protocol.station.Level;
+
 
 /** Whether one path stays within the site: by labels, by its round trips, or by a vote (D5). */
 final class Locality {
@@ -41,13 +42,13 @@ final class Locality {
    * A path is near if its first round trip is short, or several in a row, which jitter alone seldom
    * gives. It stays so until its least round trip doubles, so that none flaps between the two.
    */
-  void onRoundTrip(long sampleUs, long leastUs, int peerPressure, boolean mayBePassing) {
+  void onRoundTrip(long sampleUs, long leastUs, Level peerLevel, boolean mayBePassing) {
     // A peer that is short of processor time is seldom quick twice running, however near it is.
-    int quickNeeded = peerPressure > 0 ? 1 : QUICK_IN_A_ROW;
+    int quickNeeded = peerLevel != Level.IDLE ? 1 : QUICK_IN_A_ROW;
     boolean quick = sampleUs < NEAR_US && !mayBePassing;
     quickWanted = quick ? Math.clamp(quickWanted - 1, 0, quickNeeded - 1) : QUICK_IN_A_ROW;
     // Two starved nodes delay each other as steadily as a longer route would.
-    boolean slow = sampleUs >= 2 * NEAR_US && !Starvation.isShownBy(peerPressure);
+    boolean slow = sampleUs >= 2 * NEAR_US && !peerLevel.isStarved();
     slowInARow = slow ? Math.min(slowInARow + 1, QUICK_IN_A_ROW) : 0;
     boolean stays = leastUs < 2 * NEAR_US || slowInARow < QUICK_IN_A_ROW;
     near = labelled ? near : quickWanted == 0 || (near && stays);

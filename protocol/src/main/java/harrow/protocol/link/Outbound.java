@@ -143,6 +143,14 @@ final class Outbound {
 
   /** The next new chunk, if one fits. */
   @Nullable Sent nextNew(int roomBytes) {
+    return nextNew(roomBytes, false);
+  }
+
+  /**
+   * The same. A short frame is better sent whole, since either of two packets may be lost. But it
+   * is cut too if packets are dear, and must be filled.
+   */
+  @Nullable Sent nextNew(int roomBytes, boolean fills) {
     Queued first = queue.peek();
     if (first == null || inFlight.size() >= MAX_IN_FLIGHT) {
       return null;
@@ -153,7 +161,7 @@ final class Outbound {
       // Control frames are cut alike whatever the room, so that their numbers are known at once.
       if (lane.isInOrder()
           || roomBytes < MIN_PIECE_BYTES
-          || first.frame.length <= Chunk.MAX_BYTES) {
+          || (first.frame.length <= Chunk.MAX_BYTES && !fills)) {
         return null;
       }
       length = roomBytes;

@@ -4,6 +4,7 @@ import static harrow.protocol.link.Distance.NEAR_US;
 import static harrow.protocol.station.Agenda.LONG_AGO;
 import static harrow.protocol.station.Agenda.SECOND;
 
+import harrow.protocol.station.Level;
 import harrow.protocol.congestion.Budget;
 import harrow.protocol.congestion.CongestionWindow;
 import harrow.protocol.congestion.SlowStart;
@@ -132,7 +133,7 @@ final class Path implements Outbound.Fates {
       stampWaited = nowUs == resumedUs && waitUs == 0;
       transit.onStamp(nowUs, waitUs);
       means = header.means();
-      starvedWindow.onHeader(nowUs, peerPressure());
+      starvedWindow.onHeader(nowUs, peerLevel());
     }
     if (header.sizeHeard() > 0) {
       mtu.onConfirmed(header.sizeHeard());
@@ -178,7 +179,7 @@ final class Path implements Outbound.Fates {
       peerClock.onEcho(nowUs, offset, sampleUs);
     }
     if (Math.min(estimator.minRttUs(), transitUs) - 2 * PathEstimator.JITTER_US > distance.us()
-        && peerPressure() == 0) {
+        && peerLevel() == Level.IDLE) {
       // The estimator is the quicker to tell a longer route from a queue.
       distance = new Distance();
     }
@@ -214,7 +215,7 @@ final class Path implements Outbound.Fates {
   }
 
   private void classify(long sampleUs) {
-    locality.onRoundTrip(sampleUs, estimator.minRttUs(), peerPressure(), distance.mayBePassing());
+    locality.onRoundTrip(sampleUs, estimator.minRttUs(), peerLevel(), distance.mayBePassing());
     if (measuresUplink()) {
       uplink.onRoundTrip(estimator.longRttUs());
     }
@@ -237,7 +238,7 @@ final class Path implements Outbound.Fates {
     if (arrived > 0) {
       long lateUs = nowUs - echoedUs - estimator.minRttUs();
       starvedWindow.onReceipt(
-          nowUs, peerPressure(), messageBytes, arrivedBytes - controlBytes, lateUs);
+          nowUs, peerLevel(), messageBytes, arrivedBytes - controlBytes, lateUs);
     }
     if (largeArrived + largeLost > 0) {
       mtu.onLargePackets(largeArrived > 0);
@@ -264,7 +265,7 @@ final class Path implements Outbound.Fates {
 
   /** A wait at a peer that is short of processor time says nothing of the network. */
   private boolean isFull() {
-    return peerPressure() == 0
+    return peerLevel() == Level.IDLE
         && (window.isLossy() || (timed && estimator.queueUs() > 2 * PathEstimator.JITTER_US));
   }
 
@@ -281,7 +282,7 @@ final class Path implements Outbound.Fates {
   private long networkQueueUs() {
     boolean isExcused =
         isFar()
-            && peerPressure() > 0
+            && peerLevel() != Level.IDLE
             && peerGapUs() == 0
             && !controller().isLimited()
             && controller().uplinkRate().isAmple();
@@ -388,11 +389,11 @@ final class Path implements Outbound.Fates {
 
   /** L12, L20: how many bytes of messages may be in flight. */
   int messageWindow() {
-    return Math.min(window.bytes(), starvedWindow.bytes(peerPressure()));
+    return Math.min(window.bytes(), starvedWindow.bytes(peerLevel()));
   }
 
-  int peerPressure() {
-    return means.pressure();
+  Level peerLevel() {
+    return means.level();
   }
 
   /** What the peer's uplink is known to carry. Until it has said, ours is the best guess. */

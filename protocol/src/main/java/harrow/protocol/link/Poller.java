@@ -124,6 +124,9 @@ final class Poller {
     }
     if (detecting) {
       prober.askIfDue();
+      if (watch.isOn() && watch.isOverdue()) {
+        agenda.hurry();
+      }
     }
     if (watch.isDormant()
         && !watch.heartbeat.isKnown()

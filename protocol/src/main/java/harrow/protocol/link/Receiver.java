@@ -1,5 +1,6 @@
 package harrow.protocol.link;
 
+import harrow.protocol.station.Level;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Invariant;
@@ -171,7 +172,7 @@ final class Receiver {
       path.locality.label(label.equals(link.contact().site()));
     }
     if (roundTripUs > 0) {
-      path.onHandshake(agenda.nowUs(), roundTripUs, agenda.resumedUs(), agenda.pressure() > 0);
+      path.onHandshake(agenda.nowUs(), roundTripUs, agenda.resumedUs(), agenda.level() != Level.IDLE);
     }
   }
 

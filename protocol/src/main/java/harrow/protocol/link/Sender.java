@@ -4,6 +4,7 @@ import static harrow.protocol.station.Agenda.LONG_AGO;
 import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.station.Agenda.TICK_US;
 
+import harrow.protocol.station.Level;
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Protocol;
 import harrow.protocol.congestion.Budget;
@@ -12,7 +13,6 @@ import harrow.protocol.path.PathEstimator;
 import harrow.protocol.session.Session;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Promised;
-import harrow.protocol.station.Starvation;
 import harrow.protocol.station.Station;
 import harrow.protocol.wire.Writer;
 import java.util.ArrayList;
@@ -52,6 +52,7 @@ final class Sender {
   private int paddedHeard;
   private long packetUs = LONG_AGO;
   private long chunksUs = LONG_AGO;
+  private long emptiedUs = LONG_AGO;
   private long notesUs = LONG_AGO;
   private long urgentUs = LONG_AGO;
   private long notesPaidUpUs = LONG_AGO;
@@ -76,7 +77,7 @@ final class Sender {
   void acknowledgeSoon(boolean gap) {
     acknowledging = true;
     long delayUs =
-        Math.max(Watch.ACK_DELAY_US + Starvation.cycleUs(path.peerPressure()), path.gapUs());
+        Math.max(Watch.ACK_DELAY_US + path.peerLevel().cycleUs(), path.gapUs());
     acknowledgeAtUs =
         Math.min(acknowledgeAtUs, gap ? packetUs + path.gapUs() : agenda.nowUs() + delayUs);
   }
@@ -151,12 +152,17 @@ final class Sender {
     return Math.max(MIN_BURST_BYTES, 2L * path.window.bytes() / ticks);
   }
 
-  /** A peer that is short of processor time is sent fewer and fuller packets. */
+  /**
+   * L14: a packet that is not full leaves once in each interval of the busier end, and the receipts
+   * of all groups ride in it. Full ones never wait, and nor do repairs or what has a deadline.
+   */
   private boolean isGathering(Stream stream) {
-    return path.peerPressure() > 0
+    Level level = path.peerLevel().max(agenda.shortage());
+    return level != Level.IDLE
         && stream.messagesOut.queuedBytes() < path.mtu.bytes()
-        && (chunksUs < agenda.nowUs() || Starvation.isShownBy(path.peerPressure()))
-        && !agenda.due(chunksUs + Starvation.gatherUs(path.peerPressure()));
+        && (!stream.isHurried() || level.isStarved())
+        && emptiedUs < agenda.nowUs()
+        && !agenda.due(emptiedUs + level.gatherUs());
   }
 
   /**
@@ -214,7 +220,7 @@ final class Sender {
     // Should the path have narrowed, these are the packets that must get through.
     // A starved peer is late anyway, and small packets would make it later.
     boolean careful =
-        (overdue && !Starvation.isShownBy(path.peerPressure())) || stream.hasRepairs();
+        (overdue && !path.peerLevel().isStarved()) || stream.hasRepairs();
     int limit =
         careful ? Promised.LEAST_DATAGRAM_BYTES : Math.min(path.mtu.bytes(), suitableBytes());
     releaseNotes(stream);
@@ -230,6 +236,7 @@ final class Sender {
     stream.unreliable.writeTo(out, limit - Session.OVERHEAD_BYTES);
     fillWithDeferred(stream, limit);
     fill(stream, stream.messagesOut, limit);
+    emptiedUs = stream.messagesOut.queuedBytes() == 0 ? agenda.nowUs() : emptiedUs;
     while (hasCopies(stream)
         && stream.copies.element().sentUs < agenda.nowUs()
         && stream.copies.element().chunk.length() <= room(limit)) {
@@ -265,7 +272,7 @@ final class Sender {
     while (lane.isReady(lane == stream.messagesOut ? path.messageWindow() : path.window.bytes())) {
       boolean repair = lane.hasRepairs();
       boolean paced = startsSlowly(stream.isHurried());
-      Outbound.Sent sent = repair ? lane.nextRepair(room(limit)) : lane.nextNew(room(limit));
+      Outbound.Sent sent = repair ? lane.nextRepair(room(limit)) : lane.nextNew(room(limit), agenda.shortage() != Level.IDLE);
       if (sent == null) {
         return;
       }
@@ -314,13 +321,13 @@ final class Sender {
         || !uplink.isLossy(agenda.nowUs())) {
       return false;
     }
-    if (Starvation.isShownBy(Math.max(agenda.pressure(), path.peerPressure()))) {
+    if (agenda.level().max(path.peerLevel()).isStarved()) {
       return false;
     }
     boolean uncongested = path.gapUs() <= Watch.ACK_DELAY_US && path.window.isCalm(agenda.nowUs());
     return uncongested
         && (!sent.urgency.takesMessageLane()
-            || (uplink.budget.hasSpare() && peerHasSpare() && station.leisure.isAmple()));
+            || (uplink.budget.hasSpare() && peerHasSpare() && station.load.hasLeisure() && agenda.shortage() == Level.IDLE));
   }
 
   /** Our own budget speaks for the peer's site too, unless that is the thinner. */
@@ -376,7 +383,7 @@ final class Sender {
     long rate = path.isFar() ? (long) uplink.budget.controller.shownRate() : 0;
     long known = path.isFar() ? (long) uplink.budget.knownRate() : 0;
     Header.Means means =
-        new Header.Means(agenda.pressure(), rate, uplink.gapUs(), known > rate ? known : 0);
+        new Header.Means(agenda.level(), rate, uplink.gapUs(), known > rate ? known : 0);
     Header.Receipts receipts = stream.receipts();
     boolean brief = compression.isKnown(stream, receipts, means, nowUs, path.echoedUs()) && bare;
     int dwellMs = path.onLeaving(nowUs, station.effects.lagUs(nowUs));
@@ -392,7 +399,7 @@ final class Sender {
             sizeHeard,
             paddedHeard,
             watch.beatToTellUs(),
-            brief ? new Header.Means(means.pressure(), 0, 0, 0) : means,
+            brief ? new Header.Means(means.level(), 0, 0, 0) : means,
             brief ? null : receipts);
     header.write(out.clear());
     if (!bare

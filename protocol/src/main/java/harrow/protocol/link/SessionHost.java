@@ -8,7 +8,6 @@ import harrow.protocol.session.ClearDial;
 import harrow.protocol.session.Session;
 import harrow.protocol.session.Sessions;
 import harrow.protocol.station.Contact;
-import harrow.protocol.station.Starvation;
 import harrow.protocol.station.Station;
 import harrow.protocol.wire.MalformedException;
 import harrow.protocol.wire.Reader;
@@ -148,7 +147,7 @@ final class SessionHost implements Sessions.Host {
 
   @Override
   public boolean isStarved() {
-    return Starvation.isShownBy(station.agenda.pressure());
+    return station.agenda.level().isStarved();
   }
 
   @Override

@@ -3,8 +3,8 @@ package harrow.protocol.link;
 import static harrow.protocol.station.Agenda.LONG_AGO;
 import static harrow.protocol.station.Agenda.NEVER;
 
+import harrow.protocol.station.Level;
 import harrow.protocol.station.Promised;
-import harrow.protocol.station.Starvation;
 
 /**
  * How many bytes of messages may be in flight to a starved peer (L20). It reads its socket in
@@ -23,31 +23,31 @@ final class StarvedWindow {
   private boolean isWarm;
   private long halvedUs = LONG_AGO;
 
-  int bytes(int pressure) {
-    return Starvation.windowBytes(pressure) + (Starvation.isShownBy(pressure) ? earnedBytes : 0);
+  int bytes(Level level) {
+    return level.windowBytes() + (level.isStarved() ? earnedBytes : 0);
   }
 
   /**
    * A node that has just started needs all of its time for joining its groups. That is over once it
    * has had time to spare, or the time of a heal.
    */
-  void onHeader(long nowUs, int pressure) {
+  void onHeader(long nowUs, Level level) {
     firstUs = Math.min(firstUs, nowUs);
-    isWarm |= nowUs - firstUs > (pressure == 0 ? Promised.SPLIT_US / 2 : Promised.HEAL_US);
+    isWarm |= nowUs - firstUs > (level == Level.IDLE ? Promised.SPLIT_US / 2 : Promised.HEAL_US);
   }
 
   /**
-   * A peer under that pressure has acknowledged some of the messages that were in flight.
+   * A peer at that level has acknowledged some of the messages that were in flight.
    *
    * @param lateUs how much longer its answer took than the path does
    */
-  void onReceipt(long nowUs, int pressure, int inFlightBytes, int arrivedBytes, long lateUs) {
+  void onReceipt(long nowUs, Level level, int inFlightBytes, int arrivedBytes, long lateUs) {
     if (lateUs > BEARABLE_US) {
       if (nowUs - halvedUs > lateUs) {
         earnedBytes /= 2;
         halvedUs = nowUs;
       }
-    } else if (isWarm && inFlightBytes > bytes(pressure) / 2) {
+    } else if (isWarm && inFlightBytes > bytes(level) / 2) {
       earnedBytes += arrivedBytes;
     }
   }

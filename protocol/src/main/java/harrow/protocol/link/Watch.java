@@ -4,6 +4,7 @@ import static harrow.protocol.station.Agenda.LONG_AGO;
 import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.station.Agenda.TICK_US;
 
+import harrow.protocol.station.Level;
 import harrow.protocol.liveness.FailureDetector;
 import harrow.protocol.liveness.Heartbeat;
 import harrow.protocol.liveness.NetworkHealth;
@@ -11,7 +12,6 @@ import harrow.protocol.liveness.Peak;
 import harrow.protocol.path.PathEstimator;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Promised;
-import harrow.protocol.station.Starvation;
 
 /** Sets the terms of a link's {@link FailureDetector} from its path and from who needs it (L6). */
 final class Watch {
@@ -116,7 +116,7 @@ final class Watch {
           cameUs,
           Math.min(cameUs - heardUs - (skipped + 1L) * peerBeatUs, Promised.DEEPEST_QUEUE_US));
     }
-    if (Starvation.isWorstAt(header.means().pressure())) {
+    if (header.means().level() == Level.OVERRUN) {
       // Its next cycle has all that came during this one to deal with, and may be far longer.
       peerStalls.add(cameUs, Promised.FADE_US);
     }
@@ -179,7 +179,8 @@ final class Watch {
   private FailureDetector.Terms terms(boolean inFlight) {
     long nowUs = agenda.nowUs();
     PathEstimator estimator = path.estimator();
-    long restUs = Starvation.restUs(Math.max(agenda.pressure(), path.peerPressure()));
+    Level busier = agenda.level().max(path.peerLevel());
+    long restUs = busier.restUs();
     // A busy link meets any queue as soon as the others do.
     long queueUs = path.isFar() && peerBeatUs > BeatInterval.BUSY_US ? uplink.queuesUs(nowUs) : 0;
     long longRttUs = patienceFor(estimator.longRttUs());
@@ -193,15 +194,17 @@ final class Watch {
       jitterUs = Math.min(jitterUs, peerStalls.us(nowUs) + PathEstimator.JITTER_US);
     }
     long starvedUs =
-        Starvation.cycleUs(path.peerPressure()) - Starvation.restUs(path.peerPressure());
+        path.peerLevel().cycleUs() - path.peerLevel().restUs();
     long timeoutUs = longRttUs + 2 * (TICK_US + restUs) + starvedUs;
-    long cycleUs = Starvation.cycleUs(Math.max(agenda.pressure(), path.peerPressure()));
+    long cycleUs = busier.cycleUs();
     long ackDelayUs = Math.max(ACK_DELAY_US + cycleUs, path.gapUs());
     long stallUs = Math.max(uplink.ownStalls.us(nowUs), peerStalls.us(nowUs));
     long delayUs = Math.max(Promised.FADE_US + unmeasuredUs, STALL_GROWTH * stallUs);
     long toleranceUs =
         Math.max(health().outageUs(nowUs), Math.min(delayUs, Promised.DEEPEST_QUEUE_US));
-    long spacingUs = (path.isFar() ? 2 : 1) * TICK_US + restUs;
+    // A peer that is cut off misses us too, and hurries. A starved one cannot.
+    long pauseUs = busier.isStarved() ? restUs : Math.min(restUs, Agenda.HURRIED_US - TICK_US);
+    long spacingUs = (path.isFar() ? 2 : 1) * TICK_US + pauseUs;
     if (path.isFar()) {
       spacingUs = Math.max(spacingUs, Math.max(uplink.probeGapUs(), path.peerGapUs() / 3));
     }
@@ -270,9 +273,9 @@ final class Watch {
     wantedUs = isThrifty() ? idleUs() : wantedUs;
     wantedUs =
         Math.max(
-            wantedUs, Math.max(3 * path.gapUs(), TICK_US + Starvation.cycleUs(agenda.pressure())));
-    if (Starvation.isShownBy(path.peerPressure())) {
-      wantedUs = Math.max(wantedUs, TICK_US + Starvation.cycleUs(path.peerPressure()));
+            wantedUs, Math.max(3 * path.gapUs(), TICK_US + agenda.level().cycleUs()));
+    if (path.peerLevel().isStarved()) {
+      wantedUs = Math.max(wantedUs, TICK_US + path.peerLevel().cycleUs());
     }
     long promisedUs = heartbeat.promisedUs();
     if (wantedUs < promisedUs || wantedUs > promisedUs + promisedUs / 8) {

@@ -2,6 +2,7 @@ package harrow.protocol.ordering;
 
 import static harrow.protocol.station.Agenda.SECOND;
 
+import harrow.protocol.station.Level;
 import harrow.protocol.api.Payload;
 import harrow.protocol.api.Priority;
 import harrow.protocol.frame.Entry;
@@ -130,7 +131,7 @@ final class Flow {
     boolean behind = stability.subtree().acknowledgedByMe() < log.end() && stability.isSettled();
     return isLocal()
         ? Backpressure.localPath(roundTripUs)
-        : backpressure.path(roundTripUs, station.agenda.pressure() > 0, behind);
+        : backpressure.path(roundTripUs, station.agenda.level() != Level.IDLE, behind);
   }
 
   /** Ranks put each site's members side by side (T1). */

@@ -7,7 +7,6 @@ import harrow.protocol.roster.Rank;
 import harrow.protocol.roster.UplinkClass;
 import harrow.protocol.station.Contact;
 import harrow.protocol.station.Promised;
-import harrow.protocol.station.Starvation;
 import harrow.protocol.station.Station;
 import java.util.Comparator;
 import java.util.stream.IntStream;
@@ -46,7 +45,7 @@ public final class Candidacy {
     long rank = rankOf(station.contact(), uplink);
     boolean unfit =
         !station.knowsItsSite()
-            || (station.label().isEmpty() && Starvation.isShownBy(station.agenda.pressure()));
+            || (station.label().isEmpty() && station.agenda.level().isStarved());
     provisional = unfit || (provisional && !(wouldDisplace(rank) && hangsFromASilentView()));
     tree.rerank(provisional ? Rank.provisional(rank) : rank, true);
   }
@@ -96,7 +95,7 @@ public final class Candidacy {
   private boolean hasFitterChild() {
     long fit =
         tree.children().stream()
-            .filter(each -> !Starvation.isShownBy(each.link.peerPressure()))
+            .filter(each -> !each.link.peerLevel().isStarved())
             .filter(each -> !tree.isRoot() || station.nowUs() - each.starvedUs > Promised.SPLIT_US)
             .count();
     // Where all are overloaded one has a quiet moment now and then, and a root's move costs a view.

@@ -3,7 +3,6 @@ package harrow.protocol.overlay;
 import harrow.protocol.frame.TreeFrame.Place;
 import harrow.protocol.link.Link;
 import harrow.protocol.station.Agenda;
-import harrow.protocol.station.Starvation;
 import java.util.Comparator;
 import java.util.List;
 
@@ -28,7 +27,7 @@ record Offer(Link link, Place place, boolean invites, long atUs, long rootSeenUs
   static Comparator<Offer> orderFor(long rank) {
     return Comparator.<Offer, Boolean>comparing(offer -> offer.link.isFar() || offer.rank() > rank)
         .thenComparingLong(Offer::root)
-        .thenComparingInt(offer -> Starvation.levelOf(offer.link.peerPressure()))
+        .thenComparingInt(offer -> offer.link.peerLevel().starvation())
         .thenComparingInt(offer -> offer.place.sure() ? offer.place.path().size() : 1)
         .thenComparingLong(Offer::rank);
   }

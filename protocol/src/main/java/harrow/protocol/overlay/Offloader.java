@@ -16,7 +16,6 @@ import harrow.protocol.roster.Rank;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.station.Promised;
 import harrow.protocol.station.RelayLoad;
-import harrow.protocol.station.Starvation;
 import harrow.protocol.station.Station;
 import java.util.List;
 import java.util.Map;
@@ -192,11 +191,11 @@ public final class Offloader {
 
   /** In a site that has just started all are busy, but some have far shorter cycles than others. */
   private boolean hasRoom(Tree.Child child) {
-    int own = station.agenda.pressure();
+    var own = station.agenda.level();
     return child.busyPercent <= station.relayLoad.roomyPercent()
         || (child.busyPercent < 100
-            && Starvation.isShownBy(own)
-            && 4 * Starvation.cycleUs(child.link.peerPressure()) <= Starvation.cycleUs(own));
+            && own.isStarved()
+            && 4 * child.link.peerLevel().cycleUs() <= own.cycleUs());
   }
 
   private SortedMap<Member, Tree.Child> movable() {

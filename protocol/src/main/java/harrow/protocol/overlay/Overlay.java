@@ -8,7 +8,6 @@ import harrow.protocol.roster.Roster;
 import harrow.protocol.roster.Shape;
 import harrow.protocol.roster.UplinkClass;
 import harrow.protocol.station.Promised;
-import harrow.protocol.station.Starvation;
 import harrow.protocol.station.Station;
 
 /** A member's place in its group's tree, with the parts that mend that tree and find others. */
@@ -72,7 +71,7 @@ public final class Overlay {
   public long timeToFollowUs(Link above) {
     return Promised.FADE_US / 2
         + 2 * tree.roundTripUs()
-        + 3 * Starvation.cycleUs(above.peerPressure());
+        + 3 * above.peerLevel().cycleUs();
   }
 
   /** T13: the parent is overloaded, and that member is to take its place. */

@@ -12,7 +12,6 @@ import harrow.protocol.roster.Rank;
 import harrow.protocol.roster.Shape;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Promised;
-import harrow.protocol.station.Starvation;
 import harrow.protocol.station.Station;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -386,7 +385,7 @@ public final class ParentSelector {
       if (redirection.expire(agenda.nowUs())) {
         aimAt(shape.parent());
       }
-      if (Starvation.isShownBy(agenda.pressure())
+      if (agenda.level().isStarved()
           && !parent.link.isCongested()
           && !(ideal != null && redirection.leadsTo(ideal))) {
         // L20: in a site that has just started, all these handshakes would fall on its cold head.
@@ -449,8 +448,8 @@ public final class ParentSelector {
 
   /** L20: a starved parent would only have to send us on again. */
   private static boolean isBetterOffWith(Link parent, Link ideal) {
-    return Starvation.isShownBy(ideal.peerPressure())
-        && ideal.peerPressure() > parent.peerPressure()
+    return ideal.peerLevel().isStarved()
+        && ideal.peerLevel().compareTo(parent.peerLevel()) > 0
         && !parent.isCongested();
   }
 

@@ -7,7 +7,6 @@ import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Rank;
 import harrow.protocol.roster.Shape;
 import harrow.protocol.station.Promised;
-import harrow.protocol.station.Starvation;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -78,7 +77,7 @@ final class Redirection {
     List<Long> path = parent.place.path();
     boolean dispensable =
         path.size() > 1 && Rank.sameSite(path.get(path.size() - 2), shape.me().rank());
-    if (dispensable && Starvation.levelOf(parent.link.peerPressure()) >= STARVED_LEVEL) {
+    if (dispensable && parent.link.peerLevel().starvation() >= STARVED_LEVEL) {
       starvedUs = nowUs;
     } else if (nowUs - starvedUs > Promised.FADE_US) {
       easyUs = nowUs;

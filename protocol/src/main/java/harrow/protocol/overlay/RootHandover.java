@@ -2,6 +2,7 @@ package harrow.protocol.overlay;
 
 import static harrow.protocol.station.Agenda.LONG_AGO;
 
+import harrow.protocol.station.Level;
 import harrow.protocol.congestion.UplinkController;
 import harrow.protocol.frame.LoadFrame.TakeRoot;
 import harrow.protocol.frame.RollCallFrame.Cause;
@@ -52,7 +53,7 @@ public final class RootHandover {
   public void poll(boolean viewHasMessages) {
     inUse |= viewHasMessages;
     long nowUs = station.nowUs();
-    pressedUs = station.agenda.pressure() > 0 ? nowUs : pressedUs;
+    pressedUs = station.agenda.level() != Level.IDLE ? nowUs : pressedUs;
   }
 
   /** Whether the group has carried a message. */

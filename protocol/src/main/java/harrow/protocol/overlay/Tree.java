@@ -13,7 +13,6 @@ import harrow.protocol.roster.Rank;
 import harrow.protocol.stability.AckSender;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Promised;
-import harrow.protocol.station.Starvation;
 import harrow.protocol.station.Station;
 import java.util.ArrayList;
 import java.util.List;
@@ -281,7 +280,7 @@ public final class Tree {
     }
     for (Child child : children) {
       longestUs = Math.max(longestUs, child.roundTripUs(station.nowUs(), span.us()));
-      if (Starvation.isShownBy(child.link.peerPressure())) {
+      if (child.link.peerLevel().isStarved()) {
         child.starvedUs = station.nowUs();
       }
     }

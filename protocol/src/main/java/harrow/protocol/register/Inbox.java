@@ -63,7 +63,7 @@ final class Inbox {
           each.remove();
           taken.accept(next.device());
           station.checks.spend();
-          if (!station.leisure.take()) {
+          if (!station.load.hasLeisure() && !station.trickle.take(station.nowUs())) {
             return;
           }
           if (station.checks.isSpent() && each.hasNext()) {

@@ -59,7 +59,7 @@ final class Keyring {
 
   /** Makes a few more keys, so that the first send seldom waits for any. */
   void prepare() {
-    if (station.nowUs() - grewUs >= AHEAD_GAP_US && station.leisure.isAmple()) {
+    if (station.nowUs() - grewUs >= AHEAD_GAP_US && station.load.hasLeisure()) {
       make(AHEAD);
     }
   }

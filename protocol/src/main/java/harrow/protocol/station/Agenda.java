@@ -8,14 +8,14 @@ import java.util.function.LongSupplier;
  * <p>Nothing in the protocol sets or cancels a timer. Each part has a {@code poll} that works out
  * afresh what is due, and {@link #due} notes what is not due yet. A part is polled again when that
  * time comes, or when an input has touched it. An input is acted on at once, unless polls have
- * lately come faster than {@link Pressure} allows (L14).
+ * lately come faster than its {@link BatchClock} allows (L14).
  */
 public final class Agenda {
   public static final long MS = 1_000;
   public static final long SECOND = 1_000 * MS;
 
   /**
-   * The longest that a node batches unless it tells its peers of pressure. A part that waits for
+   * The longest that a node batches at the lowest {@link Level}. A part that waits for
    * room tries again this often, and after every input.
    */
   public static final long TICK_US = 10 * MS;
@@ -38,9 +38,14 @@ public final class Agenda {
   /** A node that watches its sockets can only sleep for whole milliseconds. */
   private static final long TIMER_US = MS;
 
+  /**
+   * While a view changes or a peer is overdue, polls are no further apart than this. It is half of
+   * what a step of a roll call takes on a short way between sites.
+   */
+  public static final long HURRIED_US = 25 * MS;
+
   final Load load;
-  private final Pressure pressure;
-  private final Starvation starvation;
+  private final BatchClock clock;
   private long nowUs;
   private boolean polling;
   private LongSupplier slipUs = () -> 0;
@@ -49,6 +54,7 @@ public final class Agenda {
   private long nextPollUs = LONG_AGO;
 
   private long nextRetryUs = LONG_AGO;
+  private long polledUs = LONG_AGO;
 
   private long askedUs;
   private long askedByPartUs = NEVER;
@@ -66,8 +72,7 @@ public final class Agenda {
     this.nowUs = nowUs;
     askedUs = nowUs;
     load = new Load(nowUs);
-    pressure = new Pressure(load);
-    starvation = new Starvation(load);
+    clock = new BatchClock(load, nowUs);
   }
 
   public long nowUs() {
@@ -94,22 +99,18 @@ public final class Agenda {
     return longAbsentUntilUs;
   }
 
-  /** From 0 to {@link Pressure#MAX_LEVEL} (L14), or more while it is starved (L20). */
-  public int pressure() {
-    return starvation.pressureOr(pressure.level());
+  public Level level() {
+    return clock.level();
   }
 
-  /** The same up to {@link Pressure#MAX_LEVEL} while processor time is short, and otherwise 0. */
-  public int forcedPressure() {
-    if (Starvation.isShownBy(pressure())) {
-      return Pressure.MAX_LEVEL;
-    }
-    return pressure.isForced() ? pressure.level() : 0;
+  /** The same while processor time is short. A node that only batches from thrift counts as idle. */
+  public Level shortage() {
+    return clock.isShort() ? clock.level() : Level.IDLE;
   }
 
   /** A group is being polled. Its tree has that longest round trip, and so many children here. */
   public void onGroupTurn(long spanUs, int children) {
-    pressure.onTurn(spanUs, children);
+    clock.onTurn(spanUs, children);
   }
 
   /** Whether that time has come. If it has not, there will be a poll when it does. */
@@ -211,17 +212,17 @@ public final class Agenda {
 
   /** L20: the cycle under way has lasted so long that the node is as starved as can be said. */
   public void onOverrun() {
-    starvation.onOverrun();
+    clock.onOverrun();
   }
 
   /** L20: whether the node has lately been badly starved for seconds on end. */
   public boolean isChronicallyStarved() {
-    return starvation.isChronic();
+    return clock.isChronicallyStarved();
   }
 
   /** The same, and it still is. */
   public boolean staysStarved() {
-    return starvation.isLasting();
+    return clock.staysStarved();
   }
 
   /** The node had been at work for so long at that time. */
@@ -245,7 +246,7 @@ public final class Agenda {
     }
     // L20: a node that has told its peers of unbounded cycles is given longer.
     if (byUs > Promised.FADE_US
-        && (byUs > Promised.DEEPEST_QUEUE_US || !Starvation.isWorstAt(pressure()))) {
+        && (byUs > Promised.DEEPEST_QUEUE_US || level() != Level.OVERRUN)) {
       absentUntilUs = resumedUs;
       longAbsentUntilUs = byUs > Promised.DEEPEST_QUEUE_US ? resumedUs : longAbsentUntilUs;
     }
@@ -267,9 +268,9 @@ public final class Agenda {
       return false;
     }
     polling = true;
-    pressure.onPoll(nowUs);
-    starvation.onPoll();
-    nextPollUs = spendToken(nextPollUs, pressure.intervalUs());
+    polledUs = nowUs;
+    clock.onPoll(nowUs);
+    nextPollUs = spendToken(nextPollUs, clock.intervalUs());
     nextRetryUs = spendToken(nextRetryUs, TICK_US);
     askedUs = NEVER;
     retries = 0;
@@ -289,16 +290,27 @@ public final class Agenda {
   public void endPoll(boolean uplinkIsLimited) {
     polling = false;
     urgentUs = cycleBeganUs = NEVER;
-    pressure.setUplinkLimited(uplinkIsLimited);
+    clock.setUplinkLimited(uplinkIsLimited);
   }
 
   public long wakeUs() {
     return Math.min(urgentUs, Math.max(askedUs, nextPollUs));
   }
 
-  /** No poll but an urgent one can come before this time. */
-  public long nextPollUs() {
-    return nextPollUs;
+  /** A link is in doubt, so the next poll must not wait for a long interval. */
+  public void hurry() {
+    nextPollUs = Math.min(nextPollUs, polledUs + HURRIED_US);
+  }
+
+  /**
+   * Until when inputs may be left unread. If urgent ones are likely, only a node that is short of
+   * processor time rests at all.
+   */
+  public long restsUntilUs(boolean expectsUrgent) {
+    if (!expectsUrgent) {
+      return nextPollUs;
+    }
+    return clock.isShort() ? Math.min(nextPollUs, polledUs + HURRIED_US) : LONG_AGO;
   }
 
   public void takeSlipFrom(LongSupplier measuredUs) {

@@ -25,11 +25,15 @@ public final class Load {
   /** A core's speed hardly changes, but its timings wander, so it is the mean of about so many. */
   private static final int SPEED_READINGS = 16;
 
+  /** A fault fills a machine for a second or two, which is over before batching could help. */
+  private static final int BUSY_READINGS = 3;
+
   private Supplier<Processors> gauge = () -> Processors.UNKNOWN;
   private Processors machine = Processors.UNKNOWN;
   private long readUs = Agenda.LONG_AGO;
   private int readings;
   private double speed = 1;
+  private double machineShare;
 
   private long countedUntilUs;
 
@@ -64,6 +68,11 @@ public final class Load {
     return (int) Math.round(100 * busyShare);
   }
 
+  /** L20: whether it has the time for work that no key and no send waits for. */
+  public boolean hasLeisure() {
+    return busyPercent() < 50;
+  }
+
   /** How busy the cores that it may use were with anybody in about the last second, up to 100. */
   public int machinePercent() {
     return (int) Math.round(100 * machine.busy());
@@ -93,6 +102,7 @@ public final class Load {
     machine = gauge.get();
     readings = Math.min(readings + 1, SPEED_READINGS);
     speed += (machine.speed() - speed) / readings;
+    machineShare += (machine.busy() - machineShare) / BUSY_READINGS;
   }
 
   /** A datagram of that length was sent or received. */
@@ -121,9 +131,9 @@ public final class Load {
     return cycleUs;
   }
 
-  /** When that span ended. */
-  long measuredUs() {
-    return spanStartUs;
+  /** The share of the last few seconds for which the machine was busy. */
+  double machineShare() {
+    return machineShare;
   }
 
   /** The node had been running for so long at that time. */

@@ -47,7 +47,7 @@ public final class RelayLoad {
 
   /** A starved node may look less busy, but only because its peers hold its messages back (L20). */
   private int percent() {
-    return Starvation.isShownBy(agenda.pressure()) ? 100 : agenda.load.busyPercent();
+    return agenda.level().isStarved() ? 100 : agenda.load.busyPercent();
   }
 
   public boolean isStrainedForLong() {

@@ -40,7 +40,9 @@ public final class Station {
   public final PairKeys pairKeys = new PairKeys(this);
   public final SigningBudget signing;
   public final RelayLoad relayLoad;
-  public final Leisure leisure;
+
+  /** L20: the checks of registrations without leisure, which take a five-hundredth of a core. */
+  public final TokenBucket trickle = new TokenBucket(25, 25);
 
   /** For checking signatures and making pair keys: about half a tick of one core. */
   public final Quota checks = new Quota(128);
@@ -100,7 +102,6 @@ public final class Station {
     load = agenda.load;
     load.readMachineBy(effects::processors);
     relayLoad = new RelayLoad(agenda);
-    leisure = new Leisure(agenda);
     signing = new SigningBudget(agenda);
     revocations = new Revocations(identity.authority());
     credentials = new Credentials(identity);
@@ -131,7 +132,7 @@ public final class Station {
 
   /** Whether it has a label, or its site's name has stood for longer than an election takes. */
   public boolean knowsItsSite() {
-    long electionUs = ELECTION_CYCLES * Starvation.cycleUs(agenda.pressure());
+    long electionUs = ELECTION_CYCLES * agenda.level().cycleUs();
     return !label.isEmpty() || nowUs() - renamedUs >= electionUs;
   }
 

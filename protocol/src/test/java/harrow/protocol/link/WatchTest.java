@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.protocol.liveness.NetworkHealth;
 import harrow.protocol.station.Agenda;
-import harrow.protocol.station.Pressure;
+import harrow.protocol.station.Level;
 import harrow.protocol.station.Promised;
 import org.junit.jupiter.api.Test;
 
@@ -17,19 +17,19 @@ class WatchTest {
 
   @Test
   void aPressedPeerIsAllowedItsLongerTicksButNotAnotherFade() {
-    assertThat(verdictUs(Pressure.MAX_LEVEL, OLD_US) - verdictUs(0, OLD_US))
-        .isBetween(2 * Pressure.restUs(Pressure.MAX_LEVEL), Promised.FADE_US);
+    assertThat(verdictUs(Level.FULL, OLD_US) - verdictUs(Level.IDLE, OLD_US))
+        .isBetween(2 * Level.FULL.restUs(), Promised.FADE_US);
   }
 
   @Test
   void norIsOneOnAYoungLink() {
-    assertThat(verdictUs(Pressure.MAX_LEVEL, 0) - verdictUs(0, 0)).isLessThan(Promised.FADE_US);
+    assertThat(verdictUs(Level.FULL, 0) - verdictUs(Level.IDLE, 0)).isLessThan(Promised.FADE_US);
   }
 
   /** A cold node is starved while its links are young, and says so (L20). */
   @Test
   void unlessItIsStarved() {
-    assertThat(verdictUs(Pressure.MAX_LEVEL + 3, 0) - verdictUs(0, 0))
+    assertThat(verdictUs(Level.OVERRUN, 0) - verdictUs(Level.IDLE, 0))
         .isGreaterThan(5 * Promised.FADE_US / 2);
   }
 
@@ -40,40 +40,40 @@ class WatchTest {
     for (int packet = 0; packet < 1000; packet++) {
       lossy.health.onPacket(packet % 2);
     }
-    assertThat(verdictUs(0, OLD_US, lossy)).isEqualTo(verdictUs(0, OLD_US));
+    assertThat(verdictUs(Level.IDLE, OLD_US, lossy)).isEqualTo(verdictUs(Level.IDLE, OLD_US));
 
     lossy.onHeard(OLD_US + Promised.SPLIT_US);
-    assertThat(verdictUs(0, OLD_US, lossy)).isGreaterThan(verdictUs(0, OLD_US));
+    assertThat(verdictUs(Level.IDLE, OLD_US, lossy)).isGreaterThan(verdictUs(Level.IDLE, OLD_US));
   }
 
   /** B66: a queue would keep packets coming, so a spell of long round trips explains no silence. */
   @Test
   void norDoesALongRoundTrip() {
     long longUs = Promised.DEEPEST_QUEUE_US;
-    assertThat(verdictUs(0, OLD_US, new Uplink(0), longUs) - OLD_US)
+    assertThat(verdictUs(Level.IDLE, OLD_US, new Uplink(0), longUs) - OLD_US)
         .isLessThan(Promised.SPLIT_US - Promised.FADE_US);
 
     Uplink busy = new Uplink(0);
     busy.onHeard(OLD_US + 2 * Promised.SPLIT_US);
-    assertThat(verdictUs(0, OLD_US, busy, longUs) - OLD_US).isGreaterThan(Promised.SPLIT_US);
+    assertThat(verdictUs(Level.IDLE, OLD_US, busy, longUs) - OLD_US).isGreaterThan(Promised.SPLIT_US);
   }
 
-  private static long verdictUs(int pressure, long ageUs) {
-    return verdictUs(pressure, ageUs, new Uplink(0));
+  private static long verdictUs(Level level, long ageUs) {
+    return verdictUs(level, ageUs, new Uplink(0));
   }
 
-  private static long verdictUs(int pressure, long ageUs, Uplink uplink) {
-    return verdictUs(pressure, ageUs, uplink, RTT_US);
+  private static long verdictUs(Level level, long ageUs, Uplink uplink) {
+    return verdictUs(level, ageUs, uplink, RTT_US);
   }
 
-  private static long verdictUs(int pressure, long ageUs, Uplink uplink, long rttUs) {
+  private static long verdictUs(Level level, long ageUs, Uplink uplink, long rttUs) {
     Agenda agenda = new Agenda(0);
     Path path = new Path(uplink);
     path.onHandshake(0, rttUs, LONG_AGO, false);
     Watch watch = new Watch(agenda, path, uplink, new NetworkHealth());
     for (long nowUs = ageUs; nowUs < ageUs + 2 * Promised.SPLIT_US; nowUs += MS) {
       agenda.moveTo(nowUs);
-      path.onHeader(nowUs, saying(nowUs, pressure), false, LONG_AGO, 0);
+      path.onHeader(nowUs, saying(nowUs, level), false, LONG_AGO, 0);
       watch.renew(RTT_US);
       watch.review(true);
       if (watch.detector.probeAtUs() <= nowUs) {
@@ -86,8 +86,8 @@ class WatchTest {
     throw new AssertionError("no verdict");
   }
 
-  private static Header saying(long nowUs, int pressure) {
-    Header.Means means = new Header.Means(pressure, 0, 0, 0);
+  private static Header saying(long nowUs, Level level) {
+    Header.Means means = new Header.Means(level, 0, 0, 0);
     return new Header(
         false, false, 0, Header.stampAt(nowUs), Header.NONE, 0, 0, 0, 0, Header.NONE, means, null);
   }

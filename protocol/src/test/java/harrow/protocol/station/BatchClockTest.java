@@ -5,11 +5,17 @@ import static harrow.protocol.station.Agenda.SECOND;
 import static harrow.protocol.station.Agenda.TICK_US;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.SplittableRandom;
+import java.util.Set;
+import java.util.EnumSet;
+import harrow.protocol.api.Processors;
 import harrow.protocol.api.Protocol;
 import org.junit.jupiter.api.Test;
 
 /** L14, for a node that always has more to do. */
-class PressureTest {
+class BatchClockTest {
   private static final long WIDE_SPAN_US = 96 * MS;
   private static final long INPUT_GAP_US = 100;
 
@@ -24,13 +30,13 @@ class PressureTest {
   void aNodeThatIsWokenInTimeBatchesForASmallPartOfTheRoundTrip() {
     pollsIn(2 * SECOND, 100);
     assertThat(pollsIn(3 * SECOND, 100)).isBetween(990L, 1010L);
-    assertThat(agenda.pressure()).isZero();
+    assertThat(agenda.level()).isEqualTo(Level.IDLE);
   }
 
   @Test
   void oneThatIsWokenAMillisecondLateKeepsItsTick() {
     assertThat(pollsIn(10 * SECOND, MS)).isGreaterThan(10 * SECOND / TICK_US - 10);
-    assertThat(agenda.pressure()).isZero();
+    assertThat(agenda.level()).isEqualTo(Level.IDLE);
   }
 
   @Test
@@ -38,8 +44,8 @@ class PressureTest {
     workUs = 500;
     pollsIn(3 * SECOND, 0);
     assertThat(pollsIn(SECOND, 0)).isBetween(45L, 60L);
-    assertThat(agenda.pressure()).isOne();
-    assertThat(agenda.forcedPressure()).isZero();
+    assertThat(agenda.level()).isEqualTo(Level.LOW);
+    assertThat(agenda.shortage()).isEqualTo(Level.IDLE);
   }
 
   @Test
@@ -48,7 +54,7 @@ class PressureTest {
     children = 20;
     pollsIn(3 * SECOND, 0);
     assertThat(pollsIn(SECOND, 0)).isGreaterThan(200);
-    assertThat(agenda.pressure()).isZero();
+    assertThat(agenda.level()).isEqualTo(Level.IDLE);
   }
 
   @Test
@@ -71,29 +77,29 @@ class PressureTest {
     uplinkIsLimited = true;
     pollsIn(SECOND, 0);
     assertThat(pollsIn(SECOND, 0)).isEqualTo(SECOND / TICK_US);
-    assertThat(agenda.pressure()).isZero();
+    assertThat(agenda.level()).isEqualTo(Level.IDLE);
   }
 
   @Test
   void onePauseIsNoPressure() {
     pollsIn(SECOND, 0);
     pollsIn(1, 3 * SECOND);
-    assertThat(agenda.pressure()).isZero();
+    assertThat(agenda.level()).isEqualTo(Level.IDLE);
     pollsIn(SECOND, 0);
-    assertThat(agenda.pressure()).isZero();
+    assertThat(agenda.level()).isEqualTo(Level.IDLE);
   }
 
   @Test
   void aNodeThatIsAlwaysLatePollsLessOftenAndEasesWithinASecond() {
     pollsIn(2 * SECOND, 12 * MS);
-    assertThat(agenda.pressure()).isEqualTo(Pressure.MAX_LEVEL);
+    assertThat(agenda.level()).isBetween(Level.HIGH, Level.FULL);
     assertThat(pollsIn(SECOND, 12 * MS)).isLessThan(SECOND / TICK_US / 3);
     pollsIn(2 * SECOND, 30 * MS);
-    assertThat(agenda.pressure()).isEqualTo(Pressure.MAX_LEVEL);
+    assertThat(agenda.level()).isEqualTo(Level.FULL);
 
     pollsIn(SECOND, 0);
 
-    assertThat(agenda.pressure()).isZero();
+    assertThat(agenda.level()).isEqualTo(Level.IDLE);
     assertThat(pollsIn(300 * MS, 0)).isGreaterThan(95);
   }
 
@@ -104,7 +110,7 @@ class PressureTest {
     pollsIn(2 * SECOND, 0);
     assertThat(pollsIn(SECOND, 0)).isEqualTo(SECOND / workUs);
     assertThat(agenda.load.busyPercent()).isGreaterThan(95);
-    assertThat(agenda.pressure()).isZero();
+    assertThat(agenda.level()).isEqualTo(Level.IDLE);
   }
 
   @Test
@@ -126,11 +132,11 @@ class PressureTest {
   void aNodeWhoseCyclesAreLongSaysHowLongAndForgetsThatWithinTwoSeconds() {
     workUs = 150 * MS;
     pollsIn(2 * SECOND, 0);
-    assertThat(Starvation.cycleUs(agenda.pressure())).isEqualTo(180 * MS);
+    assertThat(agenda.level().cycleUs()).isEqualTo(180 * MS);
 
     workUs = 0;
     pollsIn(2 * SECOND, 0);
-    assertThat(Starvation.isShownBy(agenda.pressure())).isFalse();
+    assertThat(agenda.level().isStarved()).isFalse();
   }
 
   /** B1050: its clients were served as if it had time to spare. */
@@ -139,7 +145,82 @@ class PressureTest {
     workUs = 400 * MS;
     packetBytes = Protocol.MAX_DATAGRAM_BYTES;
     pollsIn(5 * SECOND, 0);
-    assertThat(agenda.forcedPressure()).isEqualTo(Pressure.MAX_LEVEL);
+    assertThat(agenda.shortage()).isEqualTo(Level.OVERRUN);
+  }
+
+  @Test
+  void onAFullMachineALeafPollsTenTimesASecondAndAParentTwiceAsOften() {
+    workUs = 3 * MS;
+    machineIsBusy(0.95);
+    pollsIn(15 * SECOND, 0);
+    assertThat(pollsIn(SECOND, 0)).isEqualTo(10);
+    assertThat(agenda.shortage()).isEqualTo(Level.FULL);
+
+    children = 4;
+    pollsIn(15 * SECOND, 0);
+    assertThat(pollsIn(SECOND, 0)).isBetween(20L, 25L);
+  }
+
+  @Test
+  void aMachineWithRoomIsNotSlowedEvenByABurst() {
+    workUs = 500;
+    pollsIn(3 * SECOND, 0);
+    long alone = pollsIn(3 * SECOND, 0);
+    machineIsBusy(0.5);
+    pollsIn(10 * SECOND, 0);
+    machineIsBusy(0.9);
+    pollsIn(SECOND, 0);
+    machineIsBusy(0.5);
+
+    assertThat(pollsIn(3 * SECOND, 0)).isBetween(alone - 1, alone + 1);
+    assertThat(agenda.shortage()).isEqualTo(Level.IDLE);
+  }
+
+  @Test
+  void aNodeWithNothingToSaveIsNotSlowedByOtherPrograms() {
+    machineIsBusy(1);
+    pollsIn(15 * SECOND, 0);
+
+    assertThat(pollsIn(3 * SECOND, 0)).isBetween(990L, 1010L);
+    assertThat(agenda.level()).isEqualTo(Level.IDLE);
+  }
+
+  /** Sixteen such nodes share the machine, so their own batching is what empties it. */
+  @ParameterizedTest
+  @ValueSource(ints = {30, 40, 50, 55, 60, 65, 70, 75, 80})
+  void theLevelSettlesThoughItChangesTheLoadThatItFollows(int othersPercent) {
+    workUs = 500;
+    SplittableRandom noise = new SplittableRandom(othersPercent);
+    Set<Level> levels = EnumSet.noneOf(Level.class);
+    for (int second = 0; second < 120; second++) {
+      long polls = pollsIn(SECOND, 0);
+      double nodes = 16.0 * polls * workUs / SECOND;
+      machineIsBusy(Math.min(1, othersPercent / 100.0 + nodes + noise.nextDouble(-0.03, 0.03)));
+      if (second >= 60) {
+        levels.add(agenda.level());
+      }
+    }
+
+    assertThat(levels).hasSize(1);
+  }
+
+  @Test
+  void whileAViewChangesOnlyANodeThatIsShortOfTimeRestsAndNotForLong() {
+    workUs = 3 * MS;
+    pollsIn(3 * SECOND, 0);
+    assertThat(agenda.restsUntilUs(true)).isLessThan(agenda.nowUs());
+
+    machineIsBusy(0.95);
+    pollsIn(15 * SECOND, 0);
+    assertThat(agenda.restsUntilUs(true)).isEqualTo(agenda.nowUs() + Agenda.HURRIED_US);
+    assertThat(agenda.restsUntilUs(false)).isEqualTo(agenda.nowUs() + 100 * MS);
+
+    agenda.hurry();
+    assertThat(agenda.wakeUs()).isEqualTo(agenda.nowUs() + Agenda.HURRIED_US);
+  }
+
+  private void machineIsBusy(double share) {
+    agenda.load.readMachineBy(() -> new Processors(1, 1, 1, share));
   }
 
   private long pollsIn(long forUs, long lateUs) {

@@ -1,0 +1,170 @@
+package harrow.protocol.station;
+
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.SECOND;
+import static harrow.protocol.station.Agenda.TICK_US;
+
+/**
+ * Turns the {@link Load} into the interval between a node's polls, and the {@link Level} that
+ * stands for it (L14, L20), as a network card moderates its interrupts.
+ *
+ * <p>A longer interval saves wake-ups and packets, and delays the node and all its children. So the
+ * interval is the processor time that batching could still save for each of them, at a price that
+ * rises as the machine fills. A longer interval lowers both factors, so it settles.
+ */
+final class BatchClock {
+  /**
+   * A machine with room batches for this part of its groups' round trip. A message then loses about
+   * a fifteenth of its wait, on all its hops together.
+   */
+  private static final int SPAN_PARTS = 32;
+
+  /** To save wake-ups, it batches for this part of the round trip at most. */
+  private static final int THRIFTY_SPAN_PARTS = 3;
+
+  /** It pays 8 ms for each percent of a core that it could save for one member. */
+  private static final long PRICE_US = 800 * MS;
+
+  /** Beyond this, a machine has too little left to catch up after a fault. */
+  private static final double ROOMY_MACHINE = 0.65;
+
+  /** A node is short of time by its own measure beyond this overhead for one member, or in all. */
+  private static final double EASY_SHARE = 0.1;
+
+  private static final double FULL_SHARE = 0.5;
+
+  /** Each further step of any of those doubles the price. */
+  private static final double DOUBLING_SHARE = 0.08;
+
+  /**
+   * The round trip and the children are averages over so many turns of groups, so the busiest count
+   * most.
+   */
+  private static final int TURNS = 32;
+
+  /** Peers relieve a node whose cycles are long, and must not stop as soon as that has worked. */
+  private static final long PEAK_MEMORY_US = SECOND;
+
+  /** The time constant of how much of the time it has been badly starved. */
+  private static final long LASTING_US = Promised.SPLIT_US;
+
+  /** A node that has been relieved looks well, and would not be if it were given its work back. */
+  private static final long CHRONIC_US = 120 * SECOND;
+
+  /** Beyond this nearly all packets are full, so little more can be saved. */
+  private static final long LEAFS_LONGEST_US = TICK_US + Level.FULL.cycleUs();
+
+  /** A parent's cycle takes much of its interval, and any longer would pass for starvation. */
+  private static final long PARENTS_LONGEST_US = TICK_US + Level.MEDIUM.cycleUs();
+
+  private final Load load;
+  private long spanUs = SPAN_PARTS * TICK_US;
+  private double children;
+  private boolean uplinkLimited;
+  private long thriftUs;
+  private double ownStretch = 1;
+  private double stretch = 1;
+  private long intervalUs;
+  private Level chosen = Level.IDLE;
+
+  private long measuredUs;
+  private double peakCycleUs;
+  private Level forced = Level.IDLE;
+  private double severeShare;
+  private long chronicUs = Agenda.LONG_AGO;
+
+  BatchClock(Load load, long nowUs) {
+    this.load = load;
+    measuredUs = nowUs;
+  }
+
+  void onTurn(long groupSpanUs, int groupChildren) {
+    children += (groupChildren - children) / TURNS;
+    spanUs += (Math.min(groupSpanUs, SPAN_PARTS * TICK_US) - spanUs) / TURNS;
+  }
+
+  void setUplinkLimited(boolean limited) {
+    uplinkLimited = limited;
+  }
+
+  void onPoll(long nowUs) {
+    if (load.onPoll(nowUs)) {
+      setPrice();
+      judgeStarvation(nowUs - measuredUs);
+      measuredUs = nowUs;
+      chronicUs = staysStarved() ? nowUs : chronicUs;
+    }
+    // However full its machine is, a node that has little to save pays little.
+    double thriftyUs =
+        Math.max(
+            ownStretch * spanUs / SPAN_PARTS,
+            stretch * Math.min(thriftUs, spanUs / THRIFTY_SPAN_PARTS));
+    long wantedUs = (long) (thriftyUs + (ownStretch - 1) * load.delayUs());
+    long longestUs =
+        LEAFS_LONGEST_US - (long) (Math.min(1, children) * (LEAFS_LONGEST_US - PARENTS_LONGEST_US));
+    intervalUs = Math.clamp(wantedUs, uplinkLimited ? TICK_US : 0, longestUs);
+    // Peers must allow for a longer interval at once. A level is left only when well clear of it.
+    boolean stays = levelOf(intervalUs * 4 / 3).compareTo(chosen) >= 0;
+    chosen = stays ? chosen.max(levelOf(intervalUs)) : levelOf(intervalUs);
+  }
+
+  private void setPrice() {
+    thriftUs = (long) (PRICE_US * load.wasteShare() / (1 + children));
+    double overhead = load.overheadShare();
+    ownStretch = stretchFor(Math.max(overhead / (1 + children) - EASY_SHARE, overhead - FULL_SHARE));
+    stretch = Math.max(ownStretch, stretchFor(load.machineShare() - ROOMY_MACHINE));
+  }
+
+  private static double stretchFor(double excessShare) {
+    return StrictMath.pow(2, Math.max(0, excessShare) / DOUBLING_SHARE);
+  }
+
+  private static Level levelOf(long intervalUs) {
+    Level level = Level.IDLE;
+    while (level != Level.FULL && intervalUs > TICK_US + level.cycleUs()) {
+      level = Level.of(level.code() + 1);
+    }
+    return level;
+  }
+
+  /** A node that has leisure has had a pause, and is not starved. */
+  private void judgeStarvation(long elapsedUs) {
+    peakCycleUs *= StrictMath.exp((double) -elapsedUs / PEAK_MEMORY_US);
+    peakCycleUs = Math.max(peakCycleUs, load.cycleUs());
+    forced = Level.IDLE;
+    for (int code = Level.STARVED.code(); code <= Level.OVERRUN.code(); code++) {
+      boolean needed = peakCycleUs > Level.of(code).cycleUs() / 2 && !load.hasLeisure();
+      forced = needed ? Level.of(code) : forced;
+    }
+    double weight = (double) Math.min(elapsedUs, PEAK_MEMORY_US) / LASTING_US;
+    severeShare += weight * ((forced.starvation() > 1 ? 1 : 0) - severeShare);
+  }
+
+  /** It holds until the load is next measured, which tells a mere pause apart. */
+  void onOverrun() {
+    forced = Level.OVERRUN;
+  }
+
+  long intervalUs() {
+    return intervalUs;
+  }
+
+  Level level() {
+    return forced.max(chosen);
+  }
+
+  /** Whether the level is what it is because processor time is short, and not from thrift. */
+  boolean isShort() {
+    return forced.isStarved() || (stretch > 1 && chosen != Level.IDLE);
+  }
+
+  /** Whether it has been badly starved for most of the last seconds. */
+  boolean staysStarved() {
+    return severeShare > 0.5;
+  }
+
+  /** Whether that has lately been so. */
+  boolean isChronicallyStarved() {
+    return measuredUs - chronicUs < CHRONIC_US;
+  }
+}
