@@ -2,6 +2,7 @@ package harrow.protocol.link;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harrow.protocol.api.Processors;
 import harrow.crypto.Identity;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Counter;
@@ -32,6 +33,8 @@ final class End extends Endpoint {
 
   /** How far its clock is ahead of the time that it was last told. */
   long lagUs;
+
+  double machineBusy;
 
   End(Network network, Identity identity, Contact contact, Contact peer, long seed) {
     super(network, identity, contact, peer, seed);
@@ -103,6 +106,11 @@ final class End extends Endpoint {
   @Override
   public long lagUs(long toldUs) {
     return lagUs;
+  }
+
+  @Override
+  public Processors processors() {
+    return new Processors(0, 1, 1, machineBusy);
   }
 
   @Override
