@@ -54,7 +54,7 @@ final class BatchClock {
   /** Beyond this nearly all packets are full, so little more can be saved. */
   private static final long LEAFS_LONGEST_US = TICK_US + Level.FULL.cycleUs();
 
-  /** A parent's cycle takes much of its interval, and any longer would pass for starvation. */
+  /** A message waits for a parent several times, and its cycle takes much of its interval. */
   private static final long PARENTS_LONGEST_US = TICK_US + Level.MEDIUM.cycleUs();
 
   private final Load load;
@@ -100,12 +100,17 @@ final class BatchClock {
             ownStretch * spanUs / SPAN_PARTS,
             stretch * Math.min(thriftUs, spanUs / THRIFTY_SPAN_PARTS));
     long wantedUs = (long) (thriftyUs + (ownStretch - 1) * load.delayUs());
-    long longestUs =
-        LEAFS_LONGEST_US - (long) (Math.min(1, children) * (LEAFS_LONGEST_US - PARENTS_LONGEST_US));
-    intervalUs = Math.clamp(wantedUs, uplinkLimited ? TICK_US : 0, longestUs);
+    intervalUs = Math.clamp(wantedUs, uplinkLimited ? TICK_US : 0, longestUs());
     // Peers must allow for a longer interval at once. A level is left only when well clear of it.
     boolean stays = levelOf(intervalUs * 4 / 3).compareTo(chosen) >= 0;
     chosen = stays ? chosen.max(levelOf(intervalUs)) : levelOf(intervalUs);
+  }
+
+  /** No node chooses an interval whose cycle would pass for starvation, be it a leaf. */
+  private long longestUs() {
+    double nearness = 3.0 * load.busyPercent() / Load.LEISURELY_PERCENT - 2;
+    double likeAParent = Math.clamp(Math.max(children, nearness), 0, 1);
+    return LEAFS_LONGEST_US - (long) (likeAParent * (LEAFS_LONGEST_US - PARENTS_LONGEST_US));
   }
 
   private void setPrice() {

@@ -11,6 +11,9 @@ import java.util.function.Supplier;
  * how much of the time this node works or waits for a processor.
  */
 public final class Load {
+  /** A node that is less busy than this could take on as much again. */
+  static final int LEISURELY_PERCENT = 50;
+
   private static final long SPAN_US = 100 * MS;
 
   /** The time constant of the averages. */
@@ -70,7 +73,7 @@ public final class Load {
 
   /** L20: whether it has the time for work that no key and no send waits for. */
   public boolean hasLeisure() {
-    return busyPercent() < 50;
+    return busyPercent() < LEISURELY_PERCENT;
   }
 
   /** How busy the cores that it may use were with anybody in about the last second, up to 100. */

@@ -162,6 +162,18 @@ class BatchClockTest {
   }
 
   @Test
+  void aBusyLeafDoesNotBatchItselfIntoStarvation() {
+    machineIsBusy(0.95);
+    while (agenda.nowUs() < 20 * SECOND) {
+      long sinceUs = agenda.nowUs();
+      pollsIn(1, 0);
+      workUs = (agenda.nowUs() - sinceUs) * 6 / 10;
+    }
+
+    assertThat(agenda.shortage()).isEqualTo(Level.MEDIUM);
+  }
+
+  @Test
   void aMachineWithRoomIsNotSlowedEvenByABurst() {
     workUs = 500;
     pollsIn(3 * SECOND, 0);
