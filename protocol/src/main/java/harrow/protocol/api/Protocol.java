@@ -100,8 +100,8 @@ public interface Protocol {
   long advance(long nowUs);
 
   /**
-   * Inputs may be left unread until this time, which is past or up to a tenth of a second off. They would
-   * only be batched until then, and each wake-up costs.
+   * Inputs may be left unread until this time, which is past or up to a tenth of a second off. They
+   * would only be batched until then, and each wake-up costs.
    */
   default long restsUntilUs() {
     return Long.MIN_VALUE;
@@ -113,7 +113,9 @@ public interface Protocol {
   /** The next datagram to {@link #receive} had by that time been in the socket for so long. */
   default void waited(long nowUs, long forUs) {}
 
-  /** How short of processor time the node is: 0 if it is not, and at most {@link #MOST_PRESSURE}. */
+  /**
+   * How short of processor time the node is: 0 if it is not, and at most {@link #MOST_PRESSURE}.
+   */
   default int pressure() {
     return 0;
   }

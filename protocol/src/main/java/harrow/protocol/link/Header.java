@@ -1,7 +1,7 @@
 package harrow.protocol.link;
 
-import harrow.protocol.station.Level;
 import harrow.protocol.station.Agenda;
+import harrow.protocol.station.Level;
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
 import org.jspecify.annotations.Nullable;

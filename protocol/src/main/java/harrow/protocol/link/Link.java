@@ -2,7 +2,6 @@ package harrow.protocol.link;
 
 import static harrow.protocol.station.Agenda.LONG_AGO;
 
-import harrow.protocol.station.Level;
 import harrow.crypto.Credential;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Protocol;
@@ -10,6 +9,7 @@ import harrow.protocol.api.Status;
 import harrow.protocol.session.Session;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Contact;
+import harrow.protocol.station.Level;
 import harrow.protocol.station.Promised;
 import java.util.List;
 import java.util.function.Supplier;

@@ -4,7 +4,6 @@ import static harrow.protocol.link.Distance.NEAR_US;
 
 import harrow.protocol.station.Level;
 
-
 /** Whether one path stays within the site: by labels, by its round trips, or by a vote (D5). */
 final class Locality {
   private static final int QUICK_IN_A_ROW = 3;

@@ -4,7 +4,6 @@ import static harrow.protocol.link.Distance.NEAR_US;
 import static harrow.protocol.station.Agenda.LONG_AGO;
 import static harrow.protocol.station.Agenda.SECOND;
 
-import harrow.protocol.station.Level;
 import harrow.protocol.congestion.Budget;
 import harrow.protocol.congestion.CongestionWindow;
 import harrow.protocol.congestion.SlowStart;
@@ -12,6 +11,7 @@ import harrow.protocol.congestion.UplinkController;
 import harrow.protocol.path.PathEstimator;
 import harrow.protocol.path.PathMtu;
 import harrow.protocol.station.Agenda;
+import harrow.protocol.station.Level;
 import harrow.protocol.station.Promised;
 
 /**

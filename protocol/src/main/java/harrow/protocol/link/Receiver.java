@@ -1,6 +1,5 @@
 package harrow.protocol.link;
 
-import harrow.protocol.station.Level;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Invariant;
@@ -8,6 +7,7 @@ import harrow.protocol.liveness.Outage;
 import harrow.protocol.session.Session;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Contact;
+import harrow.protocol.station.Level;
 import harrow.protocol.wire.Reader;
 
 /** Acts on what comes from a link's peer: handshakes, and then packets (L1, L2). */
@@ -172,7 +172,8 @@ final class Receiver {
       path.locality.label(label.equals(link.contact().site()));
     }
     if (roundTripUs > 0) {
-      path.onHandshake(agenda.nowUs(), roundTripUs, agenda.resumedUs(), agenda.level() != Level.IDLE);
+      path.onHandshake(
+          agenda.nowUs(), roundTripUs, agenda.resumedUs(), agenda.level() != Level.IDLE);
     }
   }
 

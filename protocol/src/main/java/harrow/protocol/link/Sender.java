@@ -4,7 +4,6 @@ import static harrow.protocol.station.Agenda.LONG_AGO;
 import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.station.Agenda.TICK_US;
 
-import harrow.protocol.station.Level;
 import harrow.protocol.api.Counter;
 import harrow.protocol.api.Protocol;
 import harrow.protocol.congestion.Budget;
@@ -12,6 +11,7 @@ import harrow.protocol.congestion.UplinkController;
 import harrow.protocol.path.PathEstimator;
 import harrow.protocol.session.Session;
 import harrow.protocol.station.Agenda;
+import harrow.protocol.station.Level;
 import harrow.protocol.station.Promised;
 import harrow.protocol.station.Station;
 import harrow.protocol.wire.Writer;
@@ -76,8 +76,7 @@ final class Sender {
   /** A gap is news worth a packet as soon as one may be sent. Otherwise it waits for company. */
   void acknowledgeSoon(boolean gap) {
     acknowledging = true;
-    long delayUs =
-        Math.max(Watch.ACK_DELAY_US + path.peerLevel().cycleUs(), path.gapUs());
+    long delayUs = Math.max(Watch.ACK_DELAY_US + path.peerLevel().cycleUs(), path.gapUs());
     acknowledgeAtUs =
         Math.min(acknowledgeAtUs, gap ? packetUs + path.gapUs() : agenda.nowUs() + delayUs);
   }
@@ -219,8 +218,7 @@ final class Sender {
     boolean overdue = watch.isOverdue();
     // Should the path have narrowed, these are the packets that must get through.
     // A starved peer is late anyway, and small packets would make it later.
-    boolean careful =
-        (overdue && !path.peerLevel().isStarved()) || stream.hasRepairs();
+    boolean careful = (overdue && !path.peerLevel().isStarved()) || stream.hasRepairs();
     int limit =
         careful ? Promised.LEAST_DATAGRAM_BYTES : Math.min(path.mtu.bytes(), suitableBytes());
     releaseNotes(stream);
@@ -272,7 +270,10 @@ final class Sender {
     while (lane.isReady(lane == stream.messagesOut ? path.messageWindow() : path.window.bytes())) {
       boolean repair = lane.hasRepairs();
       boolean paced = startsSlowly(stream.isHurried());
-      Outbound.Sent sent = repair ? lane.nextRepair(room(limit)) : lane.nextNew(room(limit), agenda.shortage() != Level.IDLE);
+      Outbound.Sent sent =
+          repair
+              ? lane.nextRepair(room(limit))
+              : lane.nextNew(room(limit), agenda.shortage() != Level.IDLE);
       if (sent == null) {
         return;
       }
@@ -327,7 +328,10 @@ final class Sender {
     boolean uncongested = path.gapUs() <= Watch.ACK_DELAY_US && path.window.isCalm(agenda.nowUs());
     return uncongested
         && (!sent.urgency.takesMessageLane()
-            || (uplink.budget.hasSpare() && peerHasSpare() && station.load.hasLeisure() && agenda.shortage() == Level.IDLE));
+            || (uplink.budget.hasSpare()
+                && peerHasSpare()
+                && station.load.hasLeisure()
+                && agenda.shortage() == Level.IDLE));
   }
 
   /** Our own budget speaks for the peer's site too, unless that is the thinner. */

@@ -4,13 +4,13 @@ import static harrow.protocol.station.Agenda.LONG_AGO;
 import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.station.Agenda.TICK_US;
 
-import harrow.protocol.station.Level;
 import harrow.protocol.liveness.FailureDetector;
 import harrow.protocol.liveness.Heartbeat;
 import harrow.protocol.liveness.NetworkHealth;
 import harrow.protocol.liveness.Peak;
 import harrow.protocol.path.PathEstimator;
 import harrow.protocol.station.Agenda;
+import harrow.protocol.station.Level;
 import harrow.protocol.station.Promised;
 
 /** Sets the terms of a link's {@link FailureDetector} from its path and from who needs it (L6). */
@@ -193,8 +193,7 @@ final class Watch {
       // So many packets show their gaps directly.
       jitterUs = Math.min(jitterUs, peerStalls.us(nowUs) + PathEstimator.JITTER_US);
     }
-    long starvedUs =
-        path.peerLevel().cycleUs() - path.peerLevel().restUs();
+    long starvedUs = path.peerLevel().cycleUs() - path.peerLevel().restUs();
     long timeoutUs = longRttUs + 2 * (TICK_US + restUs) + starvedUs;
     long cycleUs = busier.cycleUs();
     long ackDelayUs = Math.max(ACK_DELAY_US + cycleUs, path.gapUs());
@@ -271,9 +270,7 @@ final class Watch {
             ? interval.farUs(agenda.nowUs(), spanUs, rate, uplink.busyLinks(), peerBeatUs)
             : interval.nearUs(agenda.nowUs(), spanUs);
     wantedUs = isThrifty() ? idleUs() : wantedUs;
-    wantedUs =
-        Math.max(
-            wantedUs, Math.max(3 * path.gapUs(), TICK_US + agenda.level().cycleUs()));
+    wantedUs = Math.max(wantedUs, Math.max(3 * path.gapUs(), TICK_US + agenda.level().cycleUs()));
     if (path.peerLevel().isStarved()) {
       wantedUs = Math.max(wantedUs, TICK_US + path.peerLevel().cycleUs());
     }

@@ -2,7 +2,6 @@ package harrow.protocol.ordering;
 
 import static harrow.protocol.station.Agenda.SECOND;
 
-import harrow.protocol.station.Level;
 import harrow.protocol.api.Payload;
 import harrow.protocol.api.Priority;
 import harrow.protocol.frame.Entry;
@@ -12,6 +11,7 @@ import harrow.protocol.link.Link;
 import harrow.protocol.roster.Rank;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.stability.Stability;
+import harrow.protocol.station.Level;
 import harrow.protocol.station.Promised;
 import harrow.protocol.station.Station;
 import java.util.List;

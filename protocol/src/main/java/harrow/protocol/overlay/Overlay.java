@@ -69,9 +69,7 @@ public final class Overlay {
 
   /** For a parent that has been let go of to hear of that, end its own search, and attach. */
   public long timeToFollowUs(Link above) {
-    return Promised.FADE_US / 2
-        + 2 * tree.roundTripUs()
-        + 3 * above.peerLevel().cycleUs();
+    return Promised.FADE_US / 2 + 2 * tree.roundTripUs() + 3 * above.peerLevel().cycleUs();
   }
 
   /** T13: the parent is overloaded, and that member is to take its place. */

@@ -2,7 +2,6 @@ package harrow.protocol.overlay;
 
 import static harrow.protocol.station.Agenda.LONG_AGO;
 
-import harrow.protocol.station.Level;
 import harrow.protocol.congestion.UplinkController;
 import harrow.protocol.frame.LoadFrame.TakeRoot;
 import harrow.protocol.frame.RollCallFrame.Cause;
@@ -10,6 +9,7 @@ import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
 import harrow.protocol.roster.Rank;
 import harrow.protocol.roster.UplinkClass;
+import harrow.protocol.station.Level;
 import harrow.protocol.station.Promised;
 import harrow.protocol.station.Station;
 import java.util.Comparator;

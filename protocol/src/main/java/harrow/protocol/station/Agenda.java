@@ -15,8 +15,8 @@ public final class Agenda {
   public static final long SECOND = 1_000 * MS;
 
   /**
-   * The longest that a node batches at the lowest {@link Level}. A part that waits for
-   * room tries again this often, and after every input.
+   * The longest that a node batches at the lowest {@link Level}. A part that waits for room tries
+   * again this often, and after every input.
    */
   public static final long TICK_US = 10 * MS;
 
@@ -103,7 +103,9 @@ public final class Agenda {
     return clock.level();
   }
 
-  /** The same while processor time is short. A node that only batches from thrift counts as idle. */
+  /**
+   * The same while processor time is short. A node that only batches from thrift counts as idle.
+   */
   public Level shortage() {
     return clock.isShort() ? clock.level() : Level.IDLE;
   }
@@ -245,8 +247,7 @@ public final class Agenda {
       pausedUs = byUs;
     }
     // L20: a node that has told its peers of unbounded cycles is given longer.
-    if (byUs > Promised.FADE_US
-        && (byUs > Promised.DEEPEST_QUEUE_US || level() != Level.OVERRUN)) {
+    if (byUs > Promised.FADE_US && (byUs > Promised.DEEPEST_QUEUE_US || level() != Level.OVERRUN)) {
       absentUntilUs = resumedUs;
       longAbsentUntilUs = byUs > Promised.DEEPEST_QUEUE_US ? resumedUs : longAbsentUntilUs;
     }

@@ -57,6 +57,9 @@ final class BatchClock {
   /** A message waits for a parent several times, and its cycle takes much of its interval. */
   private static final long PARENTS_LONGEST_US = TICK_US + Level.MEDIUM.cycleUs();
 
+  /** The mean of the children wanders from one poll to the next, and this spans a few. */
+  private static final long HOLD_DOWN_US = 3 * LEAFS_LONGEST_US;
+
   private final Load load;
   private long spanUs = SPAN_PARTS * TICK_US;
   private double children;
@@ -66,6 +69,7 @@ final class BatchClock {
   private double stretch = 1;
   private long intervalUs;
   private Level chosen = Level.IDLE;
+  private long neededUs;
 
   private long measuredUs;
   private double peakCycleUs;
@@ -101,9 +105,17 @@ final class BatchClock {
             stretch * Math.min(thriftUs, spanUs / THRIFTY_SPAN_PARTS));
     long wantedUs = (long) (thriftyUs + (ownStretch - 1) * load.delayUs());
     intervalUs = Math.clamp(wantedUs, uplinkLimited ? TICK_US : 0, longestUs());
-    // Peers must allow for a longer interval at once. A level is left only when well clear of it.
-    boolean stays = levelOf(intervalUs * 4 / 3).compareTo(chosen) >= 0;
-    chosen = stays ? chosen.max(levelOf(intervalUs)) : levelOf(intervalUs);
+    chooseLevel(nowUs);
+  }
+
+  /** Peers must allow for a longer interval at once. A level is left only when well clear of it. */
+  private void chooseLevel(long nowUs) {
+    chosen = chosen.max(levelOf(intervalUs));
+    if (levelOf(Math.min(intervalUs * 4 / 3, longestUs())).compareTo(chosen) >= 0) {
+      neededUs = nowUs;
+    } else if (nowUs - neededUs > HOLD_DOWN_US) {
+      chosen = levelOf(intervalUs);
+    }
   }
 
   /** No node chooses an interval whose cycle would pass for starvation, be it a leaf. */
@@ -116,7 +128,8 @@ final class BatchClock {
   private void setPrice() {
     thriftUs = (long) (PRICE_US * load.wasteShare() / (1 + children));
     double overhead = load.overheadShare();
-    ownStretch = stretchFor(Math.max(overhead / (1 + children) - EASY_SHARE, overhead - FULL_SHARE));
+    ownStretch =
+        stretchFor(Math.max(overhead / (1 + children) - EASY_SHARE, overhead - FULL_SHARE));
     stretch = Math.max(ownStretch, stretchFor(load.machineShare() - ROOMY_MACHINE));
   }
 

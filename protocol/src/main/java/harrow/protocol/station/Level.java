@@ -4,8 +4,8 @@ import static harrow.protocol.station.Agenda.MS;
 
 /**
  * A node's level of load, as every packet tells it: how long its peers may have to wait for its
- * next poll. It chooses the first five (L14). At the others it is starved: its cycles take that long
- * whatever it chooses, and its peers must not take that for loss or for a cut (L20).
+ * next poll. It chooses the first five (L14). At the others it is starved: its cycles take that
+ * long whatever it chooses, and its peers must not take that for loss or for a cut (L20).
  */
 public enum Level {
   IDLE(0, 0),

@@ -2,10 +2,10 @@ package harrow.protocol.link;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harrow.protocol.api.Processors;
 import harrow.crypto.Identity;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Counter;
+import harrow.protocol.api.Processors;
 import harrow.protocol.api.Protocol;
 import harrow.protocol.network.Endpoint;
 import harrow.protocol.network.Network;

@@ -61,7 +61,9 @@ class FullMachineTest {
         List.of(
             pair::cut,
             pair::cutFromAnn,
-            () -> pair.network.cut(pair.bob.station.contact().address(), pair.ann.station.contact().address()),
+            () ->
+                pair.network.cut(
+                    pair.bob.station.contact().address(), pair.ann.station.contact().address()),
             () -> pair.network.pause(pair.bob.station.contact().address()));
     for (int fade = 0; fade < 80; fade++) {
       // A fade that was survived adds patience for 40 s, which would make the next one easy.

@@ -5,10 +5,10 @@ import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harrow.protocol.station.Level;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Counter;
 import harrow.protocol.network.Network;
+import harrow.protocol.station.Level;
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
 import org.junit.jupiter.api.Test;

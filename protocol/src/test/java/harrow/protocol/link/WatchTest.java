@@ -55,7 +55,8 @@ class WatchTest {
 
     Uplink busy = new Uplink(0);
     busy.onHeard(OLD_US + 2 * Promised.SPLIT_US);
-    assertThat(verdictUs(Level.IDLE, OLD_US, busy, longUs) - OLD_US).isGreaterThan(Promised.SPLIT_US);
+    assertThat(verdictUs(Level.IDLE, OLD_US, busy, longUs) - OLD_US)
+        .isGreaterThan(Promised.SPLIT_US);
   }
 
   private static long verdictUs(Level level, long ageUs) {

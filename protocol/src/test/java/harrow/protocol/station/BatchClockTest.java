@@ -5,14 +5,14 @@ import static harrow.protocol.station.Agenda.SECOND;
 import static harrow.protocol.station.Agenda.TICK_US;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.SplittableRandom;
-import java.util.Set;
-import java.util.EnumSet;
 import harrow.protocol.api.Processors;
 import harrow.protocol.api.Protocol;
+import java.util.EnumSet;
+import java.util.Set;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** L14, for a node that always has more to do. */
 class BatchClockTest {
