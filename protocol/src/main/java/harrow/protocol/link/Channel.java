@@ -72,6 +72,9 @@ public interface Channel {
   /** The peer is said to be that run now. If its session is with another, that is of no use. */
   void expectRun(long run);
 
+  /** Asks the peer to answer, unless the uplink has no room for that. */
+  void probeAtLeisure();
+
   /** Keeps the link under watch for a while, for a tree whose longest round trip is that. */
   void watch(long spanUs);
 

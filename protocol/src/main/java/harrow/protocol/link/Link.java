@@ -242,6 +242,7 @@ public final class Link implements Channel {
   }
 
   /** The same, for a peer that is only worth a try: it is skipped unless the uplink has room. */
+  @Override
   public void probeAtLeisure() {
     prober.probeAtLeisure();
   }

@@ -267,6 +267,11 @@ public final class Links {
     given.overTcp().forEach(tcp -> sessions.dialFor(station.nowUs(), tcp, given));
   }
 
+  /** The peers that have answered a probe of that time or later. */
+  public List<? extends Channel> answeredSince(long timeUs) {
+    return all().stream().filter(link -> link.hasAnswered(timeUs)).toList();
+  }
+
   public Collection<Link> all() {
     return peers.all();
   }

@@ -90,7 +90,7 @@ public final class Group {
 
     views =
         new Views(
-            new View.Context(station, links, name),
+            new View.Context(station, links, links::answeredSince, name),
             registrar.lastMembership(name),
             this::missingFrom);
     outbox = new Outbox(station, name);

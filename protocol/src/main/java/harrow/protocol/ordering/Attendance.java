@@ -4,7 +4,7 @@ import static harrow.protocol.station.Agenda.LONG_AGO;
 import static harrow.protocol.station.Agenda.MS;
 
 import harrow.protocol.api.Send;
-import harrow.protocol.link.Link;
+import harrow.protocol.link.Channel;
 import harrow.protocol.link.Links;
 import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Roster;
@@ -24,6 +24,7 @@ final class Attendance {
 
   private final Agenda agenda;
   private final Links links;
+  private final Witnesses witnesses;
   private final Roster roster;
   private final Places places;
   private final int me;
@@ -38,6 +39,7 @@ final class Attendance {
   Attendance(View.Context context, Roster roster, Places places, int me, long answeredUs) {
     agenda = context.station().agenda;
     links = context.links();
+    witnesses = context.witnesses();
     this.roster = roster;
     this.places = places;
     this.me = me;
@@ -62,8 +64,8 @@ final class Attendance {
     BitSet unheard = roster.everyone();
     unheard.clear(me);
     int present = 1;
-    for (Link link : links.all()) {
-      int place = link.hasAnswered(Math.min(answeredUs, offeredUs)) ? places.of(link) : -1;
+    for (Channel link : witnesses.answeredSince(Math.min(answeredUs, offeredUs))) {
+      int place = places.of(link);
       if (place >= 0) {
         unheard.clear(place);
         present += counts(roster.get(place), send) ? 1 : 0;

@@ -34,14 +34,16 @@ public final class View {
   public record Context(
       Station station,
       Links links,
+      Witnesses witnesses,
       String group,
       Admission admission,
       SigningBudget.Meter traffic,
       Objections objections) {
-    public Context(Station station, Links links, String group) {
+    public Context(Station station, Links links, Witnesses witnesses, String group) {
       this(
           station,
           links,
+          witnesses,
           group,
           new Admission(station.agenda),
           station.signing.newMeter(),

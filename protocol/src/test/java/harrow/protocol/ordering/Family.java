@@ -49,7 +49,7 @@ final class Family {
     }
 
     View.Context context() {
-      return new View.Context(station, links, "ops");
+      return new View.Context(station, links, links::answeredSince, "ops");
     }
 
     @Override
