@@ -76,6 +76,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [Starved nodes: a site that restarts on slow cores](starved-nodes.md)
 - [`storm-1000` on 250 machines](storm-1000.md)
 - [Deep trees, and `storm-4000` on 1,000 machines](deep-trees.md)
+- [Forwarders: choose them by machine, and move few children](forwarders.md)
 - [Calling the roll before the verdict](head-start.md)
 - [Early calls](early-calls.md)
 - [Dated ways, and who is left out](dated-ways.md)
@@ -208,6 +209,7 @@ The reports of the large runs are in [results/](results).
 - [B228](bugs/B228-cookies-fill-an-uplink.md): a stranger's junk draws replies that fill a thin uplink
 - [B233](bugs/B233-name-not-followed.md): a peer's name is not followed to its other addresses
 - [B235](bugs/B235-fade-before-full-queues.md): a fade that is followed at once by full queues ends a view
+- [B1630](bugs/B1630-fade-on-a-thin-lossy-uplink.md): a fade on a thin, lossy uplink now and then ends the view
 - [B252](bugs/B252-two-addresses-take-the-cookies.md): junk from two addresses takes all the cookies
 - [B273](bugs/B273-normal-waits-behind-bulk.md): a long `normal` send waits behind another group's `bulk`
 - [B276](bugs/B276-costly-exchange-of-revocations.md): sides exchange many times the revocations in which they differ

@@ -91,13 +91,6 @@ record World(
   }
 
   @Override
-  public void offloaded(String group, int busyPercent, int children, int moved) {
-    log.info(
-        ("offloaded group=" + group + " busy_percent=" + busyPercent)
-            + (" children=" + children + " moved=" + moved));
-  }
-
-  @Override
   public void groupFull(String group) {
     log.warn(
         ("group_full group=" + group)

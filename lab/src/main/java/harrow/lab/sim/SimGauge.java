@@ -12,12 +12,14 @@ final class SimGauge {
   private static final double SPEED_ERROR = 0.1;
 
   private final Machine machine;
+  private final boolean first;
   private final SplittableRandom dice;
   private long readUs = Long.MIN_VALUE;
   private long usedTicks;
 
-  SimGauge(Machine machine, SplittableRandom dice) {
+  SimGauge(Machine machine, boolean first, SplittableRandom dice) {
     this.machine = machine;
+    this.first = first;
     this.dice = dice;
   }
 
@@ -32,6 +34,6 @@ final class SimGauge {
     double speed = dice.nextDouble(1 - SPEED_ERROR, 1 + SPEED_ERROR) / machine.core.slowness;
     // A real id is a hash, which tells nothing by its order.
     return new Processors(
-        new SplittableRandom(machine.index).nextInt(), 1, speed, Math.min(1, busy));
+        new SplittableRandom(machine.index).nextInt(), first, 1, speed, Math.min(1, busy));
   }
 }

@@ -278,7 +278,10 @@ final class SimNode {
   private final class Outside implements Effects {
     private final Consumer<Event> events;
     private final SimGauge gauge =
-        new SimGauge(machine, world.plan().dice().stream("gauge of " + name(), lives));
+        new SimGauge(
+            machine,
+            index == 0 || world.plan().machineOf(index - 1) != machine.index,
+            world.plan().dice().stream("gauge of " + name(), lives));
 
     Outside(Consumer<Event> events) {
       this.events = events;

@@ -35,6 +35,7 @@ public final class Gauge {
   private final Path cgroups;
   private final Authority authority;
   private final LongSupplier clockNs;
+  private final Seniority seniority = new Seniority(Seniority.SHARED_FILE);
   private @Nullable Allotment allotment;
   private @Nullable Counts earlier;
 
@@ -61,6 +62,7 @@ public final class Gauge {
       int cores = Math.max(1, now.times.cores());
       return new Processors(
           before.id,
+          seniority.isFirstOn(before.id),
           before.quota.map(quota -> Math.min(quota.cores(), cores)).orElse((double) cores),
           speed(),
           busy);

@@ -28,7 +28,7 @@ public enum Counter {
   VIEWS_STALLED(
       "Views that this node ended because their messages stood still for no known reason."),
   CHILDREN_REDIRECTED(
-      "Members that this node sent to another parent, being short of processor time."),
+      "Times that this node chose another parent, because the load on its site's machines changed."),
   JOINS_UNFINISHED("Times that a device began to join a group here and was not seen to get in."),
   REKEY_DH("X25519 operations for group keys, abandoned attempts included."),
   REKEY_SIGNATURE_CHECKS("Signatures checked for group keys."),

@@ -60,9 +60,6 @@ public interface Effects {
   /** For the operator: the group's messages are late, and wait for that (O18). */
   default void heldBack(String group, Bottleneck by) {}
 
-  /** For the record: this node is so busy that it has sent some of its children away (T13). */
-  default void offloaded(String group, int busyPercent, int children, int moved) {}
-
   /** For the operator: this node or a neighbour cannot join, for want of room in a view (T14). */
   default void groupFull(String group) {}
 

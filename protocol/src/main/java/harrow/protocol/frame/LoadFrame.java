@@ -2,6 +2,7 @@ package harrow.protocol.frame;
 
 import harrow.protocol.api.Bottleneck.Cause;
 import harrow.protocol.link.Urgency;
+import harrow.protocol.roster.Fan;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
@@ -11,9 +12,8 @@ import java.util.List;
 public sealed interface LoadFrame extends Frame.ForGroup {
   static List<Kind> kinds() {
     return List.of(
-        new Kind(0, AskLoad.class, in -> new AskLoad(in.text())),
-        new Kind(1, Busy.class, in -> new Busy(in.text(), in.upTo(100))),
-        new Kind(2, Redirect.class, in -> new Redirect(in.text(), in.id(), readPlace(in))),
+        new Kind(1, Busy.class, in -> new Busy(in.text(), in.id(), readPlace(in), in.upTo(100))),
+        new Kind(2, Placing.class, in -> Placing.read(in.text(), in)),
         new Kind(3, Behind.class, in -> new Behind(in.text(), in.id(), in.number())),
         new Kind(4, HeldBack.class, in -> HeldBack.read(in.text(), in)),
         new Kind(5, Full.class, in -> new Full(in.text())),
@@ -33,22 +33,35 @@ public sealed interface LoadFrame extends Frame.ForGroup {
     return Urgency.ROUTINE;
   }
 
-  /** To a child: how busy are you? */
-  record AskLoad(String group) implements LoadFrame {}
-
-  /** The answer: I work or wait for a processor for this share of the time. */
-  record Busy(String group, int percent) implements LoadFrame {
+  /** Up to a site's head: the machine of the forwarder at that place is so busy. */
+  record Busy(String group, long view, int place, int percent) implements LoadFrame {
     @Override
     public void write(Writer out) {
-      out.number(percent);
+      out.id(view).number(place).number(percent);
     }
   }
 
-  /** To a child: I am overloaded, so hang from the member at that place instead. */
-  record Redirect(String group, long view, int place) implements LoadFrame {
+  /**
+   * To a child: the tree should be so wide.
+   *
+   * @param shares how busy the site's forwarders are; none if all are at ease, or it is far
+   */
+  record Placing(String group, long view, Fan fan, List<Share> shares) implements LoadFrame {
+    /** The machine of the member at that place is busy for this share of the time. */
+    public record Share(int place, int percent) {}
+
     @Override
     public void write(Writer out) {
-      out.id(view).number(place);
+      out.id(view).number(Codec.codeOf(fan));
+      out.list(shares, (share, w) -> w.number(share.place).number(share.percent));
+    }
+
+    static Placing read(String group, Reader in) {
+      return new Placing(
+          group,
+          in.id(),
+          in.oneOf(Fan.values()),
+          in.list(Roster.MAX_MEMBERS, r -> new Share(readPlace(r), r.upTo(100))));
     }
   }
 

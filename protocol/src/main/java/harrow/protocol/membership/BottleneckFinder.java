@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * That member tells all the others. Nothing but what the operator is shown rests on it.
  */
 final class BottleneckFinder {
+  /** Beyond this a queue forms at every burst, and little is left to drain it. */
+  private static final int OVERLOADED_PERCENT = 75;
+
   /** Longer than a verdict takes, so that a lost member is not taken for a slow one. */
   private static final long LATE_US = 4 * Promised.FADE_US;
 
@@ -97,7 +100,7 @@ final class BottleneckFinder {
       return;
     }
     Lag lag = view.lag();
-    if (2 * lag.entries() >= behind.entries() || station.relayLoad.isOverloaded()) {
+    if (2 * lag.entries() >= behind.entries() || isOverloaded()) {
       search(view, lag);
     } else {
       // Most of what the parent waits for is on its way here, or acknowledged and on its way back.
@@ -106,10 +109,15 @@ final class BottleneckFinder {
     }
   }
 
+  /** A starved node may look less busy, because its peers hold its messages back (L20). */
+  private boolean isOverloaded() {
+    return station.load.busyPercent() >= OVERLOADED_PERCENT || station.agenda.level().isStarved();
+  }
+
   private void search(View view, Lag lag) {
     searchedUs = station.nowUs();
     Channel slowest = lag.slowest();
-    if (station.relayLoad.isOverloaded()) {
+    if (isOverloaded()) {
       blameSelf(view, Cause.PROCESSOR);
     } else if (lag.undelivered() > lag.below()) {
       blameSelf(view, Cause.CLIENT);

@@ -9,20 +9,17 @@ import harrow.protocol.overlay.Overlay;
 record LoadReceiver(Overlay overlay, Traffic traffic, MemberCap cap, BottleneckFinder bottlenecks) {
   void receive(Link from, LoadFrame frame) {
     switch (frame) {
-      case LoadFrame.AskLoad _ -> overlay.offloader.onAsked(from);
-      case LoadFrame.Busy busy -> overlay.offloader.onBusy(from, busy.percent());
+      case LoadFrame.Busy busy when traffic.viewFor(from, busy.view()) != null ->
+          overlay.balancer.onBusy(from, busy);
+      case LoadFrame.Placing placing when traffic.viewFor(from, placing.view()) != null ->
+          overlay.balancer.onPlacing(from, placing);
       case LoadFrame.TakeRoot _ -> overlay.handover.onNominated(from);
       case LoadFrame.Full _ -> cap.onFull(from);
-      case LoadFrame.Redirect redirect
-          when overlay.tree.isParent(from)
-              && traffic.viewFor(from, redirect.view()) instanceof View view
-              && redirect.place() < view.me() ->
-          overlay.redirect(view.roster().get(redirect.place()));
       case LoadFrame.Behind behind when traffic.viewFor(from, behind.view()) instanceof View view ->
           bottlenecks.onBehind(from, view, behind);
       case LoadFrame.HeldBack news when traffic.viewFor(from, news.view()) instanceof View view ->
           bottlenecks.onHeldBack(from, view, news);
-      case LoadFrame.Redirect _, LoadFrame.Behind _, LoadFrame.HeldBack _ -> {}
+      case LoadFrame.Busy _, LoadFrame.Placing _, LoadFrame.Behind _, LoadFrame.HeldBack _ -> {}
     }
   }
 }

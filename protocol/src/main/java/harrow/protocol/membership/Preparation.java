@@ -299,6 +299,11 @@ final class Preparation {
     return null;
   }
 
+  /** No member can have had the next view before this, nor sealed anything in it. */
+  long answeredUs() {
+    return calledUs;
+  }
+
   @Nullable RollCall rollCall() {
     return call;
   }

@@ -127,6 +127,7 @@ final class Rekey {
 
   private void concludeEarly(RollCall early, Member me, Supplier<Installer.Decision> decide) {
     handover.onEarlyCallUsed(early);
+    answeredUs = preparation.answeredUs();
     answeredSinceInstall = true;
     conclude(early, me, decide);
     preparation.reset();

@@ -147,7 +147,8 @@ final class Seat implements Surroundings {
                   station.identityIn(group).credential(),
                   wantsSignatures)
               .withSerial(serial)
-              .behind(uplink);
+              .behind(uplink)
+              .on(candidacy.machine());
     }
     return me;
   }
@@ -429,8 +430,8 @@ final class Seat implements Surroundings {
     }
     past.poll();
     traffic.pass();
-    offload();
     if (views.open() instanceof View open) {
+      overlay.balancer.poll(open.log().end(), open.log().carried(), open.stability().hasSlack());
       bottlenecks.poll(open);
     }
     reporter.poll(rekey.isUnderWay());
@@ -444,13 +445,6 @@ final class Seat implements Surroundings {
     if (view != null && (!rekey.isUnderWay() || views.open() != null)) {
       reporter.acknowledge(tree.parent(), view);
       reporter.acknowledge(tree.backup(), view);
-    }
-    offload();
-  }
-
-  private void offload() {
-    if (views.open() instanceof View view && !rekey.isUnderWay()) {
-      overlay.offloader.poll(view.log().end(), view.log().carried());
     }
   }
 

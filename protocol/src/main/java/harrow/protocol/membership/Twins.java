@@ -101,7 +101,7 @@ final class Twins {
     return view.roster().indexOf(link.name()) >= 0
         && !view.lists(link)
         && tree.isSure()
-        && tree.place().depthOf(Rank.ofNode(link.name())) >= 0;
+        && tree.place().depthOf(Rank.ofName(link.name())) >= 0;
   }
 
   /**

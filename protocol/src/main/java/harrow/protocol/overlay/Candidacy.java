@@ -3,6 +3,7 @@ package harrow.protocol.overlay;
 import static java.util.Objects.requireNonNullElse;
 
 import harrow.protocol.frame.TreeFrame.Lead;
+import harrow.protocol.roster.Machine;
 import harrow.protocol.roster.Rank;
 import harrow.protocol.roster.UplinkClass;
 import harrow.protocol.station.Contact;
@@ -28,6 +29,9 @@ public final class Candidacy {
   private final Tree tree;
   private boolean provisional;
 
+  /** It is fixed by the first answer, since a rank that moved later might move the root. */
+  private Machine machine = Machine.ORDINARY;
+
   /** Whether it stands aside alone, so that nobody's messages go through its full processor. */
   private boolean relieved;
 
@@ -42,6 +46,7 @@ public final class Candidacy {
 
   /** Until a view lists it, a member's rank follows what it learns of its site. */
   public void rankAsJoiner(UplinkClass uplink) {
+    machine = listedSite == null ? Machine.of(station.load) : machine;
     long rank = rankOf(station.contact(), uplink);
     boolean unfit =
         !station.knowsItsSite()
@@ -113,7 +118,11 @@ public final class Candidacy {
   }
 
   private long rankOf(Contact contact, UplinkClass uplink) {
-    return Rank.behind(uplink, Rank.of(tree.group(), contact));
+    return Rank.on(machine, Rank.behind(uplink, Rank.of(tree.group(), contact)));
+  }
+
+  public Machine machine() {
+    return machine;
   }
 
   private boolean wouldDisplace(long rank) {

@@ -6,7 +6,6 @@ import harrow.protocol.link.Links;
 import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Rank;
 import harrow.protocol.roster.Roster;
-import harrow.protocol.roster.Shape;
 import harrow.protocol.station.Agenda;
 import java.util.List;
 import java.util.stream.Stream;
@@ -38,9 +37,9 @@ public final class Flattener {
     this.scout = scout;
   }
 
-  void reshape(Roster newRoster, Shape shape) {
+  void reshape(Roster newRoster, @Nullable Member idealParent) {
     roster = newRoster;
-    ideal = shape.parent();
+    ideal = idealParent;
     triedRoot = tree.rank();
     probed = null;
   }

@@ -4,6 +4,7 @@ import static harrow.protocol.station.Agenda.LONG_AGO;
 
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
+import harrow.protocol.roster.Fan;
 import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Rank;
 import harrow.protocol.roster.Shape;
@@ -50,7 +51,7 @@ final class Neighbourhood {
         return better;
       }
     }
-    return listedTogether ? shape.parentOfSite() : listed;
+    return listedTogether ? shape.parentOfSite(Fan.WIDE) : listed;
   }
 
   /** One slow link does not divide a site. One that has turned far begins an election. */

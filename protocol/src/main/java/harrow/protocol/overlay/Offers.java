@@ -110,7 +110,7 @@ public final class Offers {
 
   public void onHello(Link from, Hello hello) {
     if (!leavers.isEmpty()) {
-      leavers.remove(Rank.ofNode(from.name()));
+      leavers.remove(Rank.ofName(from.name()));
     }
     boolean confirms =
         askedAgain.remove(from) != null
@@ -289,7 +289,7 @@ public final class Offers {
 
   /** That member has left, so no way to the root leads through it. */
   public void withdrawThrough(Link leaver) {
-    long rank = Rank.ofNode(leaver.name());
+    long rank = Rank.ofName(leaver.name());
     byLink.values().removeIf(offer -> offer.place().depthOf(rank) >= 0);
     int place = roster.indexOf(leaver.name());
     if (place >= 0 && roster.get(place).origin().run() == leaver.run()) {

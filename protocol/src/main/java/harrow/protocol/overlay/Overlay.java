@@ -15,7 +15,7 @@ public final class Overlay {
   public final Tree tree;
   public final Offers offers;
   public final ParentSelector selector;
-  public final Offloader offloader;
+  public final Balancer balancer;
   public final RootHandover handover;
   public final Muster muster;
   public final Scout scout;
@@ -32,7 +32,7 @@ public final class Overlay {
     this.tree = tree;
     this.offers = offers;
     selector = new ParentSelector(station, links, tree, offers);
-    offloader = new Offloader(station, links, tree, selector);
+    balancer = new Balancer(station, tree, selector);
     handover = new RootHandover(station, links, tree);
     muster = new Muster(station.agenda, links, tree, offers, selector);
     scout = new Scout(station, links, tree, offers);
@@ -46,9 +46,9 @@ public final class Overlay {
     tree.rerank(shape.me().rank(), shape.me().equals(shape.root()));
     handover.onView();
     offers.withdrawAll(roster);
-    selector.reshape(shape);
-    flattener.reshape(roster, shape);
-    offloader.reshape(view, roster);
+    Member ideal = balancer.reshape(view, roster, shape);
+    selector.reshape(shape, ideal);
+    flattener.reshape(roster, ideal);
     muster.reshape(view, roster, shape);
   }
 
@@ -70,11 +70,6 @@ public final class Overlay {
   /** For a parent that has been let go of to hear of that, end its own search, and attach. */
   public long timeToFollowUs(Link above) {
     return Promised.FADE_US / 2 + 2 * tree.roundTripUs() + 3 * above.peerLevel().cycleUs();
-  }
-
-  /** T13: the parent is overloaded, and that member is to take its place. */
-  public void redirect(Member delegate) {
-    selector.redirect(delegate);
   }
 
   /** That peer is no longer in the group, so it is neither looked for nor a way to the root. */

@@ -50,7 +50,6 @@ public final class ParentSelector {
   private final Tree tree;
   private final Offers offers;
   private final Set<Link> ruledOut = new HashSet<>();
-  private final Redirection redirection = new Redirection();
   private final Neighbourhood neighbourhood;
   private @Nullable Shape shape;
   private @Nullable Member listed;
@@ -80,30 +79,22 @@ public final class ParentSelector {
     this.offers = offers;
   }
 
-  /** A new view has brought a new roster. */
-  public void reshape(Shape newShape) {
+  /** A new view has brought a new roster, in which that is the ideal parent. */
+  public void reshape(Shape newShape, @Nullable Member parent) {
     shape = newShape;
     viewUs = agenda.nowUs();
     viewsMaker = tree.place().root();
-    redirection.onView(agenda.nowUs());
     neighbourhood.onView();
-    aimAt(redirection.parentIn(newShape));
+    aimAt(parent);
     search = null;
     leaversWay = null;
     ruledOut.clear();
     standbysUs = agenda.nowUs() + Promised.SPLIT_US / 2 + newShape.likelierHeads() * DIAL_GAP_US;
   }
 
-  /** T13: the parent is overloaded, and that member is to take its place. */
-  public void redirect(Member delegate) {
-    if (shape != null && redirection.begin(agenda.nowUs(), delegate, shape.me())) {
-      aimAt(redirection.parentIn(shape));
-    }
-  }
-
-  /** T13: the open view has carried so many messages. */
-  void onCarried(long messages) {
-    redirection.onCarried(agenda.nowUs(), messages);
+  /** T13: loads have changed, and that is now the ideal parent. */
+  void prefer(@Nullable Member parent) {
+    aimAt(parent);
   }
 
   private void aimAt(@Nullable Member parent) {
@@ -382,17 +373,9 @@ public final class ParentSelector {
         tree.dropBackup();
       }
     } else if (view != 0 && shape != null && tree.place().root() == shape.root().rank()) {
-      if (redirection.expire(agenda.nowUs())) {
-        aimAt(shape.parent());
-      }
-      if (agenda.level().isStarved()
-          && !parent.link.isCongested()
-          && !(ideal != null && redirection.leadsTo(ideal))) {
+      if (agenda.level().isStarved() && !parent.link.isCongested()) {
         // L20: in a site that has just started, all these handshakes would fall on its cold head.
         return;
-      }
-      if (redirection.refugeFrom(agenda.nowUs(), parent, shape) instanceof Member refuge) {
-        redirect(refuge);
       }
       followSites(shape);
       // Hung from its own subtree, a member would report that subtree's old needs as news.

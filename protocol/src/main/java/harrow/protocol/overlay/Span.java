@@ -1,6 +1,5 @@
 package harrow.protocol.overlay;
 
-import static harrow.protocol.station.Agenda.LONG_AGO;
 import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.station.Agenda.SECOND;
@@ -17,21 +16,15 @@ final class Span {
 
   private long us;
   private long tooWideSinceUs = NEVER;
-  private long keptUntilUs = LONG_AGO;
 
   /** A parent's word. */
   void adopt(long toldUs) {
     us = toldUs;
   }
 
-  /** It does not fall before that time, since edges that are no longer seen may still be there. */
-  void keepUntil(long untilUs) {
-    keptUntilUs = untilUs;
-  }
-
   /** Takes the longest that is known now, and returns whether the children should be told. */
   boolean follow(long nowUs, long longestUs, boolean calm) {
-    boolean tooWide = calm && nowUs >= keptUntilUs && exceeds(us, longestUs);
+    boolean tooWide = calm && exceeds(us, longestUs);
     tooWideSinceUs = tooWide ? Math.min(tooWideSinceUs, nowUs) : NEVER;
     if (exceeds(longestUs, us) || nowUs - tooWideSinceUs >= MEMORY_US) {
       us = longestUs;

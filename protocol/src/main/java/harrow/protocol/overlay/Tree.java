@@ -9,6 +9,8 @@ import harrow.protocol.frame.TreeFrame.Place;
 import harrow.protocol.frame.TreeFrame.Report;
 import harrow.protocol.link.Channel;
 import harrow.protocol.link.Link;
+import harrow.protocol.roster.Fan;
+import harrow.protocol.roster.Loads;
 import harrow.protocol.roster.Rank;
 import harrow.protocol.stability.AckSender;
 import harrow.protocol.station.Agenda;
@@ -96,11 +98,10 @@ public final class Tree {
     /** Whether it has been told all that is new. */
     public boolean led;
 
-    /** When it was last sent to a delegate (T13). */
-    long redirectedUs = Agenda.LONG_AGO;
+    /** What it has been told of the tree's shape (T13). */
+    Fan fan = Fan.WIDE;
 
-    /** Its answer to the latest question about its load. */
-    int busyPercent = 100;
+    Loads loads = Loads.NONE;
 
     /** When it last said that it was starved (L20). */
     long starvedUs = Agenda.LONG_AGO;
@@ -450,11 +451,6 @@ public final class Tree {
       links.add(child.link);
     }
     return links;
-  }
-
-  /** T13: a far child is going to a delegate, and its edge is still in the tree until that time. */
-  void keepSpanUntil(long untilUs) {
-    span.keepUntil(untilUs);
   }
 
   /** The longest round trip known in the tree, queues aside. */

@@ -25,6 +25,7 @@ public final class Member implements Comparable<Member> {
   private final boolean wantsSignatures;
   private final int serial;
   private final UplinkClass uplink;
+  private final Machine machine;
   private final long rank;
   private final String label;
   private final byte[] encoded;
@@ -54,6 +55,7 @@ public final class Member implements Comparable<Member> {
         credentialId,
         0,
         UplinkClass.AMPLE,
+        Machine.ORDINARY,
         wantsSignatures);
   }
 
@@ -65,6 +67,7 @@ public final class Member implements Comparable<Member> {
       long credentialId,
       int serial,
       UplinkClass uplink,
+      Machine machine,
       boolean wantsSignatures) {
     this.serial = serial;
     this.credentialId = credentialId;
@@ -73,11 +76,13 @@ public final class Member implements Comparable<Member> {
     this.generation = generation;
     this.wantsSignatures = wantsSignatures;
     this.uplink = uplink;
-    this.rank = Rank.behind(uplink, rank);
+    this.machine = machine;
+    this.rank = Rank.on(machine, Rank.behind(uplink, rank));
     label = contact.name() + "/" + HexFormat.of().toHexDigits(origin.id());
     Writer out = new Writer(48);
     contact.write(out);
     origin.write(out);
+    machine.write(out);
     encoded =
         out.number(generation)
             .fixed(credentialId, Credential.SHORT_ID_BYTES)
@@ -88,6 +93,7 @@ public final class Member implements Comparable<Member> {
   public static Member read(String group, Reader in) {
     Contact contact = Contact.read(in);
     Incarnation origin = Incarnation.read(in);
+    Machine machine = Machine.read(in);
     int generation = in.upTo(Integer.MAX_VALUE);
     long credentialId = in.fixed(Credential.SHORT_ID_BYTES);
     int packed = in.upTo(2 * CLASSES.length * (MAX_SERIAL + 1) - 1);
@@ -99,17 +105,27 @@ public final class Member implements Comparable<Member> {
         credentialId,
         packed / 2 / CLASSES.length,
         CLASSES[packed / 2 % CLASSES.length],
+        machine,
         packed % 2 == 1);
   }
 
   public Member withSerial(int other) {
     return new Member(
-        rank, contact, origin, generation, credentialId, other, uplink, wantsSignatures);
+        rank, contact, origin, generation, credentialId, other, uplink, machine, wantsSignatures);
   }
 
   public Member behind(UplinkClass other) {
     return new Member(
-        rank, contact, origin, generation, credentialId, serial, other, wantsSignatures);
+        rank, contact, origin, generation, credentialId, serial, other, machine, wantsSignatures);
+  }
+
+  public Member on(Machine other) {
+    return new Member(
+        rank, contact, origin, generation, credentialId, serial, uplink, other, wantsSignatures);
+  }
+
+  public Machine machine() {
+    return machine;
   }
 
   /** The class of its site's uplink, by its own word. A false one only moves the root. */

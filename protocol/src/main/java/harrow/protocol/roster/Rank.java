@@ -7,11 +7,12 @@ import harrow.protocol.station.Contact;
  *
  * <p>A better {@link UplinkClass} comes first, since a root sends every message to every site.
  * Sites of one class are shuffled for each group, which spreads the roots over their uplinks.
- * Within a site the order is the same for all groups, so that they share links and therefore
- * packets.
+ * Within a site the faster {@link Machine} comes first. That order is the same for all groups, so
+ * that they share links and therefore packets.
  */
 public final class Rank {
   private static final int NODE_BITS = 39;
+  private static final int NAME_BITS = NODE_BITS - Machine.GRADE_BITS;
   private static final int SITE_BITS = 21;
   private static final int HASH_BITS = SITE_BITS + NODE_BITS;
 
@@ -23,12 +24,19 @@ public final class Rank {
   private Rank() {}
 
   /**
-   * The node's rank if its uplink is ample, which is the best that it can have unless a root
-   * nominates it.
+   * The node's rank if its uplink is ample and its machine ordinary, as it is taken to be where
+   * only its contact is known.
    */
   public static long of(String group, Contact contact) {
     long site = mix(mix(0, group), contact.site()) >>> (Long.SIZE - SITE_BITS);
-    return behind(UplinkClass.AMPLE, site << NODE_BITS | ofNode(contact.name()));
+    long rank = site << NODE_BITS | ofName(contact.name());
+    return on(Machine.ORDINARY, behind(UplinkClass.AMPLE, rank));
+  }
+
+  /** The same node's rank on that machine. */
+  public static long on(Machine machine, long rank) {
+    long grades = (1L << NODE_BITS) - (1L << NAME_BITS);
+    return (rank & ~grades) | (long) machine.grade() << NAME_BITS;
   }
 
   /** The same node's rank behind an uplink of that class. */
@@ -50,14 +58,19 @@ public final class Rank {
     return rank >>> HASH_BITS >= PROVISIONAL;
   }
 
-  /** A node's rank within any site. */
+  /** The part of a node's rank that stays the same in any site, and on any machine. */
+  public static long ofName(String name) {
+    return ofNode(name) >>> Machine.GRADE_BITS;
+  }
+
+  /** A hash of a name, by which nodes on like machines rank within any site. */
   public static long ofNode(String name) {
     return mix(0, name) >>> (Long.SIZE - NODE_BITS);
   }
 
   /** Whether two ranks are one node's, before and after it found its site. */
   public static boolean sameNode(long rank, long other) {
-    return (rank ^ other) << (Long.SIZE - NODE_BITS) == 0;
+    return (rank ^ other) << (Long.SIZE - NAME_BITS) == 0;
   }
 
   public static boolean sameSite(long rank, long other) {
@@ -66,7 +79,7 @@ public final class Rank {
 
   /** How much one member likes another as a parent. It does not change as others come and go. */
   static long affinity(long rank, long other) {
-    return scramble(scramble(rank << (Long.SIZE - NODE_BITS)) + (other << (Long.SIZE - NODE_BITS)));
+    return scramble(scramble(rank << (Long.SIZE - NAME_BITS)) + (other << (Long.SIZE - NAME_BITS)));
   }
 
   /** The same between sites, where it differs from group to group. */

@@ -11,8 +11,9 @@ import org.jspecify.annotations.Nullable;
  * The tree that a roster would ideally form, seen from one member (T2).
  *
  * <p>A site's best member is its head, and the best head is the root. Members hang from their head,
- * and heads from the root. Where either are too many they form levels, in which each chooses by
- * rendezvous hashing, so that one member's coming or going moves almost nobody else.
+ * or from a few forwarders below it, among which a {@link Dealer} spreads them. Heads hang from the
+ * root. Where they are too many they form levels, in which each chooses by rendezvous hashing, so
+ * that one site's coming or going moves almost no other.
  */
 public final class Shape {
   /** A level costs a round trip in every view change, and a child costs its parent an exchange. */
@@ -26,11 +27,8 @@ public final class Shape {
   /** A head that shares a machine with three others may be lost with them. */
   private static final int DEPUTIES = 4;
 
-  /** Within a site a level costs little time, and a head that fed all would be its bottleneck. */
-  private static final int MAX_NEAR_FAN = 15;
-
-  /** A site that one parent could almost feed is dealt into subtrees of about this size. */
-  private static final int SUBTREE = 8;
+  /** A head may feed other sites too, so in a narrow tree it has only so many near children. */
+  private static final int NARROW_HEAD_FAN = 2;
 
   private final Roster roster;
   private final int me;
@@ -40,49 +38,62 @@ public final class Shape {
     this.me = me;
   }
 
-  /** Null at the root. */
-  public @Nullable Member parent() {
-    List<List<Member>> sites = bySite(roster.members());
-    long rank = roster.get(me).rank();
-    for (List<Member> site : sites) {
-      int place = site.indexOf(roster.get(me));
-      if (place > 0) {
-        return above(site, place, MAX_NEAR_FAN, other -> Rank.affinity(rank, other));
-      }
+  /**
+   * Null at the root.
+   *
+   * @param loads of the site that it hangs from, which is its own unless it is a head
+   */
+  public @Nullable Member parent(Fan fan, Loads loads, Loyalty loyalty) {
+    if (me == 0) {
+      return null;
     }
-    return me == 0 ? null : parentOfSite();
+    List<Member> site = siteOf(isHead() ? parentOfSite(fan) : me());
+    int topFan = site.size() == roster.size() ? Dealer.NARROW_FAN : NARROW_HEAD_FAN;
+    Dealer dealer = new Dealer(site, fan != Fan.WIDE, topFan, loads, Rank::affinity);
+    if (!isHead()) {
+      return dealer.parentOf(me - roster.indexOf(site.getFirst()), loyalty);
+    }
+    // The root keeps one far child, by which it knows the round trips to reckon with.
+    return Rank.sameSite(roster.get(me - 1).rank(), root().rank())
+        ? root()
+        : dealer.parentOfGuest(me(), loyalty);
   }
 
-  /** The member from which this one's head hangs, or the root if that is its head. */
-  public Member parentOfSite() {
+  public boolean isHead() {
+    return me == 0 || !Rank.sameSite(roster.get(me - 1).rank(), me().rank());
+  }
+
+  /** The members of this one's site that may be parents, the head first. */
+  public List<Member> forwarders(Fan fan) {
+    List<Member> site = siteOf(me());
+    return Dealer.forwardersAmong(site, fan != Fan.WIDE).stream().mapToObj(site::get).toList();
+  }
+
+  private List<Member> siteOf(Member member) {
+    return bySite(roster.members()).stream()
+        .filter(site -> Rank.sameSite(site.getFirst().rank(), member.rank()))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** The head of the site from which this one's hangs, or the root if this is its site. */
+  public Member parentOfSite(Fan fan) {
     List<Member> heads = bySite(roster.members()).stream().map(List::getFirst).toList();
     long rank = me().rank();
     int place = (int) heads.stream().takeWhile(head -> !Rank.sameSite(head.rank(), rank)).count();
-    return place == 0
-        ? root()
-        : above(heads, place, MAX_FAN, other -> Rank.siteAffinity(rank, other));
-  }
-
-  /** T13: that delegate, if it is of the parent's site and outranks this member. */
-  public @Nullable Member parentOr(String delegate) {
-    Member parent = parent();
-    int place = roster.indexOf(delegate);
-    boolean fits =
-        parent != null
-            && place >= 0
-            && place < me
-            && Rank.sameSite(roster.get(place).rank(), parent.rank());
-    return fits ? roster.get(place) : parent;
+    if (place == 0) {
+      return root();
+    }
+    return fan == Fan.NARROW && heads.size() > Dealer.NARROW_FAN + 1
+        ? new Dealer(heads, true, Dealer.NARROW_FAN, Loads.NONE, Rank::siteAffinity)
+            .parentOf(place, Loyalty.NONE)
+        : above(heads, place, other -> Rank.siteAffinity(rank, other));
   }
 
   /** Each level is larger than the last by the fan, and the lowest takes all who are left. */
-  private static Member above(
-      List<Member> ranked, int place, int maxFan, LongUnaryOperator affinity) {
-    int levels = levelsAmong(ranked.size(), maxFan);
-    int fan =
-        ranked.size() - 1 <= MAX_FAN
-            ? Math.ceilDiv(ranked.size() - 1, SUBTREE)
-            : fan(ranked.size(), levels);
+  private static Member above(List<Member> ranked, int place, LongUnaryOperator affinity) {
+    int levels = levelsAmong(ranked.size());
+    int fan = fan(ranked.size(), levels);
     int start = 0;
     int width = 1;
     for (int level = 1; level < levels && place >= start + width + width * fan; level++) {
@@ -95,8 +106,8 @@ public final class Shape {
   }
 
   /** The fewest levels below the best member that leave no parent with too many children. */
-  private static int levelsAmong(int members, int maxFan) {
-    if (members - 1 <= maxFan) {
+  private static int levelsAmong(int members) {
+    if (members - 1 <= MAX_FAN) {
       return 1;
     }
     int levels = 2;

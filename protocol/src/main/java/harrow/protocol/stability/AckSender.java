@@ -40,8 +40,8 @@ public final class AckSender {
 
   /** Returns whether more is waiting than one frame takes. */
   public boolean poll() {
-    if (parent.isFar()) {
-      tellRoom(parent.isAmple() ? slack.below() : ReceiptFrame.Room.NONE);
+    if (slack.isAwaitedBy(parent)) {
+      tellRoom(slack.isAmple(parent) ? slack.below() : ReceiptFrame.Room.NONE);
     }
     if (!signers.equals(subtree.signers())) {
       signers = subtree.signers();

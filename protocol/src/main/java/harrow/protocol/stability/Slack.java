@@ -6,6 +6,7 @@ import static harrow.protocol.station.Agenda.NEVER;
 import harrow.protocol.frame.ReceiptFrame;
 import harrow.protocol.frame.ReceiptFrame.Room;
 import harrow.protocol.link.Channel;
+import harrow.protocol.roster.UplinkClass;
 import harrow.protocol.station.Promised;
 import java.util.BitSet;
 
@@ -96,13 +97,32 @@ final class Slack {
     Room least = here();
     for (Branch branch : subtree.branches()) {
       if (!branch.isIn(site)) {
-        least = least.atMost(branch.link.isAmple() ? branch.room : Room.NONE);
+        least = least.atMost(isAmple(branch.link) ? branch.room : Room.NONE);
       } else if (reachesBeyond(branch.covered)) {
-        // Other sites hang below a near child only if this member could not carry them.
-        least = Room.NONE;
+        // Other sites hang below a near child only if this member is short of processor time.
+        least = least.atMost(branch.room).atMost(Room.UPLINKS);
       }
     }
     return least;
+  }
+
+  /**
+   * A full processor delays packets as a full uplink does. So at a busy member only the operator's
+   * word shows that the uplink is thin.
+   */
+  boolean isAmple(Channel link) {
+    return link.isAmple()
+        || (scope.station().occupancy.isHigh()
+            && scope.roster().get(scope.me()).uplink() == UplinkClass.AMPLE);
+  }
+
+  /**
+   * Whether that parent goes by this member's word on room. A neighbour may be listed in another
+   * site, as one is that stands aside (T1).
+   */
+  boolean isAwaitedBy(Channel parent) {
+    int place = scope.roster().indexOf(parent.name());
+    return (place >= 0 && !site.get(place)) || reachesBeyond(subtree.covered());
   }
 
   private boolean reachesBeyond(BitSet places) {
@@ -111,9 +131,7 @@ final class Slack {
 
   private Room here() {
     long sinceUs = scope.station().nowUs() - HOLD_DOWN_US;
-    return congestedUs > sinceUs
-        ? Room.NONE
-        : strainedUs > sinceUs ? Room.UPLINKS : Room.PROCESSORS;
+    return Math.max(congestedUs, strainedUs) > sinceUs ? Room.UPLINKS : Room.PROCESSORS;
   }
 
   Room everywhere() {

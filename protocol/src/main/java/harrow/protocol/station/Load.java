@@ -96,8 +96,14 @@ public final class Load {
     return machine.id();
   }
 
+  /** Whether it is the one node on those cores that should do the work for the others (T1). */
+  public boolean isFirstOnMachine() {
+    return machine.first();
+  }
+
   void readMachineBy(Supplier<Processors> newGauge) {
     gauge = newGauge;
+    readMachine(spanStartUs);
   }
 
   private void readMachine(long nowUs) {

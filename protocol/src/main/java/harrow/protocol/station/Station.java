@@ -39,7 +39,7 @@ public final class Station {
 
   public final PairKeys pairKeys = new PairKeys(this);
   public final SigningBudget signing;
-  public final RelayLoad relayLoad;
+  public final Occupancy occupancy;
 
   /** L20: the checks of registrations without leisure, which take a five-hundredth of a core. */
   public final TokenBucket trickle = new TokenBucket(25, 25);
@@ -101,7 +101,7 @@ public final class Station {
     agenda = new Agenda(nowUs);
     load = agenda.load;
     load.readMachineBy(effects::processors);
-    relayLoad = new RelayLoad(agenda);
+    occupancy = new Occupancy(agenda);
     signing = new SigningBudget(agenda);
     revocations = new Revocations(identity.authority());
     credentials = new Credentials(identity);

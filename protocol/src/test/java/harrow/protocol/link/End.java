@@ -110,7 +110,7 @@ final class End extends Endpoint {
 
   @Override
   public Processors processors() {
-    return new Processors(0, 1, 1, machineBusy);
+    return new Processors(0, true, 1, 1, machineBusy);
   }
 
   @Override

@@ -11,6 +11,7 @@ import harrow.protocol.api.Payload;
 import harrow.protocol.api.Send;
 import harrow.protocol.congestion.UplinkRate;
 import harrow.protocol.frame.Frame;
+import harrow.protocol.frame.LoadFrame;
 import harrow.protocol.frame.TreeFrame;
 import harrow.protocol.link.Link;
 import harrow.protocol.membership.Observer;
@@ -111,6 +112,9 @@ final class Camp {
     /** Whether a parent has asked it to look for a member. */
     boolean helped;
 
+    /** How many frames about load it has received. */
+    int loadFrames;
+
     int views;
     int viewSize;
     boolean foundGroupFull;
@@ -179,6 +183,7 @@ final class Camp {
         return;
       }
       Node child = named(from.name());
+      loadFrames += frame instanceof LoadFrame ? 1 : 0;
       helped |= frame instanceof TreeFrame.Seek;
       if (frame instanceof TreeFrame.Attach) {
         child.asked.add(this);

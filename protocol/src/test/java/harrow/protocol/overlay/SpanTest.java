@@ -27,17 +27,4 @@ class SpanTest {
     span.follow(10 * SECOND, 0, false);
     assertThat(span.us()).isEqualTo(700 * MS);
   }
-
-  /** T13: a root has handed all its far children to a delegate. */
-  @Test
-  void itOutlastsEdgesThatHaveOnlyMovedOutOfSight() {
-    span.keepUntil(120 * SECOND);
-    for (long second = 1; second <= 120; second++) {
-      span.follow(second * SECOND, MS, true);
-    }
-    assertThat(span.us()).isEqualTo(700 * MS);
-
-    span.follow(123 * SECOND, MS, true);
-    assertThat(span.us()).isEqualTo(MS);
-  }
 }

@@ -90,7 +90,8 @@ class ShapeTest {
   private static Map<Member, Member> idealParents(Roster roster) {
     Map<Member, Member> parents = new HashMap<>();
     for (int i = 0; i < roster.size(); i++) {
-      if (new Shape(roster, i).parent() instanceof Member parent) {
+      if (new Shape(roster, i).parent(Fan.WIDE, Loads.NONE, Loyalty.NONE)
+          instanceof Member parent) {
         parents.put(roster.get(i), parent);
       }
     }

@@ -232,7 +232,7 @@ class BatchClockTest {
   }
 
   private void machineIsBusy(double share) {
-    agenda.load.readMachineBy(() -> new Processors(1, 1, 1, share));
+    agenda.load.readMachineBy(() -> new Processors(1, true, 1, 1, share));
   }
 
   private long pollsIn(long forUs, long lateUs) {

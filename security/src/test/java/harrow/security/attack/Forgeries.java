@@ -64,6 +64,7 @@ import harrow.protocol.frame.TreeFrame.Sighted;
 import harrow.protocol.frame.TreeFrame.Twin;
 import harrow.protocol.frame.Voucher;
 import harrow.protocol.keytree.Step;
+import harrow.protocol.roster.Fan;
 import harrow.protocol.roster.Member;
 import harrow.protocol.station.Contact;
 import harrow.protocol.station.CredentialName;
@@ -145,10 +146,10 @@ final class Forgeries {
             new Attach(GROUP),
             new Report(GROUP, view, 0, all, all, new BitSet(), 1, Need.FROZEN),
             new Twin(GROUP, "ana", 1, 2, 0),
-            new LoadFrame.AskLoad(GROUP),
             new LoadFrame.TakeRoot(GROUP),
-            new LoadFrame.Busy(GROUP, 0),
-            new LoadFrame.Redirect(GROUP, view, 1),
+            new LoadFrame.Busy(GROUP, view, 1, 100),
+            new LoadFrame.Placing(
+                GROUP, view, Fan.NARROW, List.of(new LoadFrame.Placing.Share(99, 100))),
             new LoadFrame.Behind(GROUP, view, 1),
             new LoadFrame.HeldBack(GROUP, view, Bottleneck.Cause.LINK, 0, 99),
             new LoadFrame.Full(GROUP),

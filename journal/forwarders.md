@@ -1,0 +1,48 @@
+# Forwarders: choose them by machine, and move few children
+
+**The problem.** In [`storm-4000`](deep-trees.md) a few full machines held up many groups. Rank went by name, so the same nodes were parents in all their groups, whatever they ran on.
+[Shedding](busy-parents.md) then handed children on after the harm was done, and made trees ten deep. `hot-valley` shows this in three core-minutes: one valley of 48 nodes on 12 machines, whose cores are about 90% busy.
+At `07192c7e` its wait p99 was 27.1 s under seed 1, and 16.2 s under seed 25. A throw-away trial that took speeds and loads from the lab reached 2.3 and 3.6 s. The task was to do that with what a node can measure.
+
+## The design
+
+- Rank within a site goes by the machine's grade, and only the first node on a machine has its full grade.
+- The best third forward, one to a machine. The others are dealt out among them by price, which rises with how busy the machine is.
+- The loads go round within each group and site, so a liar reaches no other group. No node's figure depends on another's.
+- The root makes a heavy group narrow.
+
+## What each step gave
+
+These are single simulated runs, and two runs of nearly the same code differ by a second or more. All but the second row had the trial's batching clock, of 100 ms for leaves and 50 for parents.
+
+| wait p99 in s (moves) | seed 1 | seed 25 |
+| --- | --- | --- |
+| forwarders by grade, one to a machine in each group; the price goes by the cube of the room left | 5.1 (3,378) | 11.9 (5,119) |
+| the same without the clock | 7.5 | 16.9 |
+| the same with the clock, and leaves under their own machine's forwarder | 4.3 (1,571) | 7.7 (1,711) |
+| noisy grades, early calls forced on, a discount for staying, and other sites' heads may move too | 8.8 (2,472) | 20.3 (3,090) |
+| the same with a quicker average, and forwarders that move more readily | 22.5 (6,378) | 22.2 (6,510) |
+| **only the first node on a machine forwards;** an average over 2 s | 5.1 (3,624) | 8.0 (4,312) |
+| the same, and forwarders leave their head only for a sixteenth of the price | 2.7 (1,597) | 7.3 (4,191) |
+| the same with heads drawn for each group | 3.4 | 9.8 |
+| a gentler price and an average over 4 s; early calls no longer forced | 3.5 (625) | 5.8 (844) |
+| the same with a much greater discount for staying | 4.5 (296) | 12.1 (320) |
+| a large rise is believed at once; grades count for more; slack reaches members that stand aside | 3.7 (858) | 3.3 (837) |
+| the same, and each move adds to the discount | 4.2 (408) | 3.8 (547) |
+
+## What we learned
+
+- **Moves are dear.** The more there were, the longer the waits. A child that moves is fed twice, its subtree sends again what was open, and its receipts wait for new reports. All that grows with the backlog, so a quick controller feeds the overload that it answers.
+- **Too few are as bad.** Without levelling the slowest machines stay full.
+- **One forwarder for each machine must be the same node in all groups.** Chosen in each group, 61 of 80 nodes forwarded for some group, and the best few, which shared a machine, were heads of nearly all. Nodes that start together cannot agree on that before their first views, so the kernel decides it by a lock.
+- **A test with one heavy child found a cycle** that `hot-valley` hid: the child tipped the balance wherever it went. The growing discount ends that. It may have cost half a second above, which is within the noise.
+- **Early calls were off for a reason that nobody had guessed.** A restarted node is listed in a site of its own, but told its parent of its room only over a far link. So its groups had no slack from then on. Views that were prepared rose from a quarter to over four fifths.
+
+## Not chosen
+
+| | why not |
+| --- | --- |
+| heads drawn for each group | No gain above, and groups would no longer share their far links, which thin uplinks would pay for. |
+| weights relative to the site's mean, as in the trial | A liar in one group would shift an honest node's weight in all its others. |
+| loads in the roster | Calm groups have no views, and the load at forming says nothing. |
+| a heap by rank for heavy groups, as in the trial | One member's leave would move a quarter of the others. |

@@ -1,0 +1,211 @@
+package harrow.protocol.overlay;
+
+import static harrow.protocol.station.Agenda.LONG_AGO;
+import static harrow.protocol.station.Agenda.SECOND;
+
+import harrow.protocol.api.Counter;
+import harrow.protocol.frame.LoadFrame.Busy;
+import harrow.protocol.frame.LoadFrame.Placing;
+import harrow.protocol.link.Link;
+import harrow.protocol.roster.Fan;
+import harrow.protocol.roster.Loads;
+import harrow.protocol.roster.Loyalty;
+import harrow.protocol.roster.Member;
+import harrow.protocol.roster.Rank;
+import harrow.protocol.roster.Roster;
+import harrow.protocol.roster.Shape;
+import harrow.protocol.station.Occupancy;
+import harrow.protocol.station.Promised;
+import harrow.protocol.station.Station;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells a group's members what they need, beside the roster, to work out its ideal shape (T13): how
+ * wide the root wants it, and how busy their site's forwarders are. Those tell their head, which
+ * tells the site. Both outlast views, and a group whose machines are at ease sends nothing.
+ */
+public final class Balancer {
+  /** A head gathers news for this long, so that loads which change together move nobody. */
+  private static final long PERIOD_US = SECOND;
+
+  /** The time constant by which a move is forgotten. */
+  private static final long MOVES_MEMORY_US = 120 * SECOND;
+
+  private final Station station;
+  private final Tree tree;
+  private final ParentSelector selector;
+  private final Heaviness heaviness;
+  private final Map<String, Integer> news = new HashMap<>();
+  private Roster roster = Roster.EMPTY;
+  private @Nullable Shape shape;
+  private List<Member> forwarders = List.of();
+  private long view;
+  private Fan fan = Fan.WIDE;
+  private Loads loads = Loads.NONE;
+
+  /** The same for the site from which this member hangs, if that is another. */
+  private Loads above = Loads.NONE;
+
+  /** Whether the ideal parent has yet to be worked out from those. */
+  private boolean stale;
+
+  private @Nullable Member ideal;
+  private double moves;
+  private long choseUs;
+  private long slackUs = LONG_AGO;
+  private long spokeUs = LONG_AGO;
+
+  Balancer(Station station, Tree tree, ParentSelector selector) {
+    this.station = station;
+    this.tree = tree;
+    this.selector = selector;
+    heaviness = new Heaviness(station);
+  }
+
+  /** Returns the ideal parent in a new view, which is null at its root. */
+  @Nullable Member reshape(long newView, Roster newRoster, Shape newShape) {
+    view = newView;
+    roster = newRoster;
+    shape = newShape;
+    forwarders = newShape.forwarders(fan);
+    heaviness.onView();
+    return chooseIn(newShape);
+  }
+
+  /**
+   * The open view has carried so many messages, of that weight in all.
+   *
+   * @param hasSlack whether all its uplinks are known to be wide (A10)
+   */
+  public void poll(long messages, long weight, boolean hasSlack) {
+    if (shape == null) {
+      return;
+    }
+    slackUs = hasSlack ? station.nowUs() : slackUs;
+    int percent = station.occupancy.percent();
+    Fan wanted = heaviness.fanAfter(fan, messages, weight, hasSlack);
+    if (tree.isRoot() && wanted != fan) {
+      adopt(shape, wanted, loads);
+    }
+    if (station.nowUs() - spokeUs >= PERIOD_US) {
+      speak(shape, percent);
+    }
+    if (stale) {
+      reconsider(shape);
+    }
+    for (Tree.Child child : tree.children()) {
+      tell(child);
+    }
+  }
+
+  private void speak(Shape current, int percent) {
+    Member me = current.me();
+    boolean misjudged = percent != loads.percentOf(me) && forwarders.contains(me);
+    if (parentInSite() instanceof Link parent) {
+      if (misjudged) {
+        spokeUs = station.nowUs();
+        new Busy(tree.group(), view, roster.indexOf(me), percent).sendTo(parent);
+      }
+    } else if (forwarders.size() > 1 && (misjudged || !news.isEmpty())) {
+      spokeUs = station.nowUs();
+      news.put(me.name(), percent);
+      Map<String, Integer> percents = new HashMap<>();
+      for (Member each : forwarders) {
+        percents.put(each.name(), news.getOrDefault(each.name(), loads.percentOf(each)));
+      }
+      news.clear();
+      boolean atEase = percents.values().stream().allMatch(each -> each <= Occupancy.AT_EASE);
+      adopt(current, fan, atEase ? Loads.NONE : new Loads(percents));
+    }
+  }
+
+  private @Nullable Link parentInSite() {
+    return tree.parentLink() instanceof Link parent && isInSite(parent) ? parent : null;
+  }
+
+  private boolean isInSite(Link link) {
+    int place = roster.indexOf(link.name());
+    return place >= 0 && Rank.sameSite(roster.get(place).rank(), tree.rank());
+  }
+
+  private void tell(Tree.Child child) {
+    if (child.report == null || child.report.view() != view || child.link.isFlooded()) {
+      return;
+    }
+    // On a thin uplink one parent must plan and pace all the far copies (O10).
+    boolean mayMove = isInSite(child.link) || station.nowUs() - slackUs < Promised.HEAL_US;
+    Loads theirs = mayMove ? loads : Loads.NONE;
+    if (child.fan != fan || !child.loads.equals(theirs)) {
+      child.fan = fan;
+      child.loads = theirs;
+      List<Placing.Share> shares = new ArrayList<>();
+      for (Member each : theirs.percents().isEmpty() ? List.<Member>of() : forwarders) {
+        shares.add(new Placing.Share(roster.indexOf(each), theirs.percentOf(each)));
+      }
+      new Placing(tree.group(), view, fan, shares).sendTo(child.link);
+    }
+  }
+
+  /** The frame is from a member of the view that it names. */
+  public void onBusy(Link from, Busy busy) {
+    if (busy.view() != view
+        || tree.child(from) == null
+        || busy.place() >= roster.size()
+        || !isInSite(from)) {
+      return;
+    }
+    if (!(parentInSite() instanceof Link parent)) {
+      news.put(roster.get(busy.place()).name(), busy.percent());
+    } else if (!parent.isFlooded()) {
+      busy.sendTo(parent);
+    }
+  }
+
+  /** Likewise. */
+  public void onPlacing(Link from, Placing placing) {
+    if (shape == null || placing.view() != view || tree.edge(from) == null) {
+      return;
+    }
+    Map<String, Integer> percents = new HashMap<>();
+    for (Placing.Share share : placing.shares()) {
+      if (share.place() < roster.size()) {
+        percents.put(roster.get(share.place()).name(), share.percent());
+      }
+    }
+    Loads told = new Loads(percents);
+    above = isInSite(from) ? above : told;
+    adopt(shape, placing.fan(), isInSite(from) ? told : loads);
+  }
+
+  private void adopt(Shape current, Fan newFan, Loads newLoads) {
+    forwarders = newFan == fan ? forwarders : current.forwarders(newFan);
+    fan = newFan;
+    loads = newLoads;
+    stale = true;
+  }
+
+  private void reconsider(Shape current) {
+    Member former = ideal;
+    if (!Objects.equals(chooseIn(current), former)) {
+      moves++;
+      station.counters.count(Counter.CHILDREN_REDIRECTED);
+      selector.prefer(ideal);
+    }
+  }
+
+  private @Nullable Member chooseIn(Shape current) {
+    stale = false;
+    moves *= StrictMath.exp((double) (choseUs - station.nowUs()) / MOVES_MEMORY_US);
+    choseUs = station.nowUs();
+    Loads relevant = current.isHead() ? above : loads;
+    // Where all are at ease a move costs nothing, so the tree goes back to its best shape.
+    Loyalty loyalty = relevant.equals(Loads.NONE) ? Loyalty.NONE : new Loyalty(ideal, moves);
+    ideal = current.parent(fan, relevant, loyalty);
+    return ideal;
+  }
+}

@@ -1,0 +1,168 @@
+package harrow.protocol.overlay;
+
+import static harrow.protocol.station.Agenda.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.protocol.api.Result;
+import harrow.protocol.congestion.UplinkRate;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** T13, in one site of a root and eleven others. The first four are its forwarders. */
+class BalancerTest {
+  private final Camp camp = new Camp(1, 12);
+  private final Camp.Node root = camp.nodes.getFirst();
+
+  @BeforeEach
+  void form() {
+    camp.formOnLocalNetwork();
+    assertThat(root.children()).hasSize(11);
+  }
+
+  @Test
+  void aSiteAtEaseSaysNothingOfItsLoad() {
+    camp.nodes.forEach(node -> node.work(25, 10 * SECOND));
+    camp.chat(10 * SECOND);
+
+    assertThat(camp.nodes).allMatch(node -> node.loadFrames == 0);
+    assertThat(root.children()).hasSize(11);
+  }
+
+  @Test
+  void anOverloadedRootKeepsFewChildrenAndThatCostsNoViewAndNoMessage() {
+    int views = root.views;
+    camp.nodes.forEach(Camp.Node::forgetEvents);
+    root.overload(15 * SECOND);
+    camp.chat(14 * SECOND);
+    camp.network.run(SECOND);
+
+    assertThat(root.children()).hasSizeLessThan(4);
+    assertThat(camp.nodes.subList(4, 12)).allMatch(node -> node.children().isEmpty());
+    assertThat(root.views).isEqualTo(views);
+    for (Camp.Node node : camp.nodes) {
+      assertThat(node.results()).hasSize(140).allMatch(Result.Stable.class::isInstance);
+    }
+  }
+
+  @Test
+  void aForwarderThatIsFullIsLeftByAllItsChildren() {
+    root.work(60, 25 * SECOND);
+    camp.chat(10 * SECOND);
+    Camp.Node parent =
+        camp.nodes.subList(1, 4).stream()
+            .filter(node -> !node.children().isEmpty())
+            .findFirst()
+            .orElseThrow();
+
+    parent.work(100, 15 * SECOND);
+    camp.chat(15 * SECOND);
+
+    assertThat(parent.children()).isEmpty();
+  }
+
+  /** Each child adds nine points to its parent's load, and one forwarder has other work too. */
+  @Test
+  void movesThatChangeTheLoadComeToRest() {
+    int moves = 0;
+    for (int second = 0; second < 90; second++) {
+      moves = second == 60 ? attachments() : moves;
+      for (Camp.Node node : camp.nodes) {
+        int other = node == camp.nodes.get(2) ? 70 : 35;
+        node.work(Math.min(100, other + 9 * node.children().size()), SECOND);
+      }
+      camp.chat(SECOND);
+    }
+
+    assertThat(attachments()).isEqualTo(moves);
+    assertThat(camp.nodes).allMatch(node -> node.children().size() <= 5);
+    assertThat(camp.nodes.get(2).children()).hasSizeLessThan(2);
+  }
+
+  @Test
+  void aChangeOfViewMovesNobodyElse() {
+    root.work(70, 40 * SECOND);
+    camp.chat(30 * SECOND);
+    int moves = attachments();
+    int views = root.views;
+
+    camp.nodes.getLast().kill();
+    camp.chat(8 * SECOND);
+
+    assertThat(root.views).isEqualTo(views + 1);
+    assertThat(attachments()).isEqualTo(moves);
+  }
+
+  @Test
+  void theLossOfAForwarderCostsOneViewAndNoOtherMember() {
+    root.overload(20 * SECOND);
+    camp.chat(12 * SECOND);
+    int views = root.views;
+    assertThat(camp.nodes.get(1).children()).isNotEmpty();
+
+    camp.nodes.get(1).kill();
+    camp.chat(6 * SECOND);
+
+    assertThat(root.views).isEqualTo(views + 1);
+    assertThat(root.viewSize).isEqualTo(11);
+  }
+
+  @Test
+  void childrenComeBackWhenTheLoadHasGone() {
+    root.overload(10 * SECOND);
+    camp.chat(10 * SECOND);
+    assertThat(root.children()).hasSizeLessThan(4);
+
+    camp.chat(15 * SECOND);
+
+    assertThat(root.children()).hasSize(11);
+  }
+
+  @Test
+  void aHeavyGroupIsNarrowThroughAChangeOfViewAndWidensLongAfterItsSurge() {
+    camp.nodes.forEach(node -> node.work(40, 5 * SECOND));
+    surge(camp, 5);
+    assertThat(camp.nodes).allMatch(node -> node.children().size() <= 4);
+
+    camp.nodes.getLast().kill();
+    camp.chat(15 * SECOND);
+    assertThat(root.viewSize).isEqualTo(11);
+    assertThat(camp.nodes).allMatch(node -> node.children().size() <= 4);
+
+    camp.chat(30 * SECOND);
+    assertThat(root.children()).hasSize(10);
+  }
+
+  @Test
+  void itStaysFlatWhileItsRootIsAtEase() {
+    surge(camp, 5);
+
+    assertThat(root.children()).hasSize(11);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10000000, 4", "200000, 9"})
+  void betweenSitesItNarrowsOnlyIfTheUplinksAreWide(double rate, int kept) {
+    Camp sites = new Camp(10, 1, _ -> new UplinkRate(rate, UplinkRate.Source.DECLARED));
+    sites.nodes.forEach(Camp.Node::join);
+    sites.network.run(10 * SECOND);
+    Camp.Node top = sites.nodes.getFirst();
+    top.work(50, 8 * SECOND);
+    surge(sites, 8);
+
+    assertThat(top.children()).hasSize(kept);
+  }
+
+  /** Each member sends a hundred messages a second. */
+  private static void surge(Camp where, int seconds) {
+    for (int i = 0; i < 100 * seconds; i++) {
+      where.chat(SECOND / 100);
+    }
+  }
+
+  private int attachments() {
+    return camp.nodes.stream().map(node -> node.asked).mapToInt(List::size).sum();
+  }
+}

@@ -1,0 +1,157 @@
+package harrow.protocol.roster;
+
+import static java.util.function.Function.identity;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** T13: who forwards within a site, and for whom. */
+class DealerTest {
+  /** Twelve machines of four nodes each, in four grades. */
+  private final Roster valley = onMachines(Crowd.of(1, 48), 4);
+
+  @Test
+  void theHeadIsOnAMachineOfTheBestGradeWhateverItsName() {
+    assertThat(valley.members()).extracting(member -> member.machine().grade()).isSorted();
+  }
+
+  @Test
+  void noMachineHasTwoForwarders() {
+    assertThat(parents(valley, Fan.WIDE, busy(valley, 60)).values().stream().distinct())
+        .hasSizeGreaterThan(6)
+        .extracting(member -> member.machine().tag())
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aSiteOnOneMachineHasSeveralAllTheSame() {
+    Roster roster = onMachines(Crowd.of(1, 30), 30);
+
+    assertThat(new Shape(roster, 0).forwarders(Fan.WIDE)).hasSize(10);
+  }
+
+  @Test
+  void leavesTendToHangFromTheirOwnMachineIfItForwards() {
+    Roster roster = Roster.of(valley.members().stream().map(DealerTest::alike).toList());
+    Map<Member, Member> parents = parents(roster, Fan.WIDE, busy(roster, 60));
+    List<Member> leaves = new ArrayList<>(roster.members());
+    leaves.removeAll(new Shape(roster, 0).forwarders(Fan.WIDE));
+
+    // By chance it would be a twelfth of them.
+    assertThat(leaves)
+        .filteredOn(leaf -> parents.get(leaf).machine().equals(leaf.machine()))
+        .hasSizeGreaterThan(leaves.size() / 3);
+  }
+
+  @Test
+  void aForwarderThatGetsBusierLosesChildrenAndNobodyElseMoves() {
+    Roster roster = Roster.of(Crowd.of(1, 24));
+    Loads even = busy(roster, 60);
+    Map<Member, Member> before = parents(roster, Fan.WIDE, even);
+    Member full =
+        roster.members().subList(1, 8).stream()
+            .filter(before::containsValue)
+            .findFirst()
+            .orElseThrow();
+    Map<String, Integer> percents = new HashMap<>(even.percents());
+    percents.put(full.name(), 100);
+
+    Map<Member, Member> after = parents(roster, Fan.WIDE, new Loads(percents));
+
+    assertThat(after).doesNotContainValue(full);
+    assertThat(after.keySet())
+        .filteredOn(child -> !after.get(child).equals(before.get(child)))
+        .allMatch(child -> before.get(child).equals(full));
+  }
+
+  @Test
+  void loadsThatRiseTogetherMoveNobody() {
+    assertThat(parents(valley, Fan.WIDE, busy(valley, 90)))
+        .isEqualTo(parents(valley, Fan.WIDE, busy(valley, 55)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 12, 3", "1, 300, 8", "14, 22, 7", "100, 3, 7"})
+  void aNarrowTreeGivesNobodyMoreThanFourInItsSiteNorFourBeyond(int sites, int each, int deepest) {
+    Roster roster = Roster.of(Crowd.of(sites, each));
+    Map<Member, Member> parents = parents(roster, Fan.NARROW, Loads.NONE);
+
+    for (boolean near : List.of(true, false)) {
+      assertThat(
+              parents.entrySet().stream()
+                  .filter(
+                      edge -> Rank.sameSite(edge.getKey().rank(), edge.getValue().rank()) == near)
+                  .map(Map.Entry::getValue)
+                  .collect(groupingBy(identity(), counting()))
+                  .values())
+          .allMatch(children -> children <= 4);
+    }
+    assertThat(roster.members()).allMatch(member -> depthOf(member, parents) <= deepest);
+  }
+
+  /** Members may lie, and may hear of loads at different times. */
+  @ParameterizedTest
+  @EnumSource(Fan.class)
+  void noLoadsMakeALoopEvenIfEachMemberGoesByOthers(Fan fan) {
+    Random random = new Random(1);
+    Roster roster = onMachines(Crowd.of(3, 40), 12);
+    for (int round = 0; round < 20; round++) {
+      Map<Member, Member> parents = new HashMap<>();
+      for (int place = 1; place < roster.size(); place++) {
+        Map<String, Integer> percents = new HashMap<>();
+        roster.members().forEach(each -> percents.put(each.name(), random.nextInt(101)));
+        parents.put(
+            roster.get(place),
+            new Shape(roster, place).parent(fan, new Loads(percents), Loyalty.NONE));
+      }
+
+      assertThat(roster.members()).allMatch(member -> depthOf(member, parents) < roster.size());
+    }
+  }
+
+  private static Roster onMachines(List<Member> members, int each) {
+    List<Member> housed = new ArrayList<>();
+    for (int i = 0; i < members.size(); i++) {
+      housed.add(members.get(i).on(new Machine(6 + i / each % 4, 1 + i / each)));
+    }
+    return Roster.of(housed);
+  }
+
+  private static Member alike(Member member) {
+    return member.on(new Machine(Machine.ORDINARY.grade(), member.machine().tag()));
+  }
+
+  private static Loads busy(Roster roster, int percent) {
+    Map<String, Integer> percents = new HashMap<>();
+    roster.members().forEach(member -> percents.put(member.name(), percent));
+    return new Loads(percents);
+  }
+
+  private static Map<Member, Member> parents(Roster roster, Fan fan, Loads loads) {
+    Map<Member, Member> parents = new HashMap<>();
+    IntStream.range(1, roster.size())
+        .forEach(at ->
+            parents.put(roster.get(at), new Shape(roster, at).parent(fan, loads, Loyalty.NONE)));
+    return parents;
+  }
+
+  /** It stops counting in a loop. */
+  private static int depthOf(Member member, Map<Member, Member> parents) {
+    int depth = 0;
+    for (Member up = parents.get(member); up != null && depth <= parents.size(); depth++) {
+      up = parents.get(up);
+    }
+    return depth;
+  }
+}
