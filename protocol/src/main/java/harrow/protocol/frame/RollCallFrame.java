@@ -316,6 +316,7 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
       int sequencer,
       List<Origin> origins,
       BitSet marked,
+      boolean closed,
       byte[] commitment,
       List<Step> steps,
       List<Receipts> receipts)
@@ -329,14 +330,25 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
         List<Origin> origins,
         byte[] commitment,
         List<Step> steps) {
-      this(group, attempt, members, sequencer, origins, new BitSet(), commitment, steps, List.of());
+      this(
+          group,
+          attempt,
+          members,
+          sequencer,
+          origins,
+          new BitSet(),
+          false,
+          commitment,
+          steps,
+          List.of());
     }
 
     @Override
     public void write(Writer out) {
       out.id(attempt);
       members.write(out);
-      out.number(sequencer).list(origins, Origin::write).bits(marked).raw(commitment);
+      out.number(sequencer).list(origins, Origin::write).bits(marked);
+      out.flag(closed).raw(commitment);
       out.list(steps, Step::write).list(receipts, Receipts::write);
     }
 
@@ -348,6 +360,7 @@ public sealed interface RollCallFrame extends Frame.ForGroup {
           in.upTo(Roster.MAX_MEMBERS),
           in.list(Roster.MAX_MEMBERS, Origin::read),
           in.bits(Roster.MAX_MEMBERS),
+          in.flag(),
           in.raw(Hash.BYTES),
           in.list(TreeFrame.Place.MAX_DEPTH, Step::read),
           Receipts.readAll(in));

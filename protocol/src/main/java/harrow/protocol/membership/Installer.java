@@ -10,6 +10,7 @@ import harrow.protocol.keytree.Fold;
 import harrow.protocol.keytree.Step;
 import harrow.protocol.keytree.ViewKey;
 import harrow.protocol.link.Channel;
+import harrow.protocol.ordering.View;
 import harrow.protocol.roster.Delta;
 import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Roster;
@@ -63,7 +64,7 @@ final class Installer {
   /** At the root, with the evidence of all who have answered. */
   Decision decide(Tally tally, Member me, Evidence all) {
     List<Receipts> totals = all.receipts().stream().map(Receipts::matched).toList();
-    Terms terms = tally.terms(me, totals);
+    Terms terms = tally.terms(me, totals, views.current() instanceof View old && old.isClosed());
     check(terms, me);
     ViewKey key = fold.key(List.of(), terms.encode()).orElseThrow();
     Evidence evidence = new Evidence(totals);
@@ -73,7 +74,9 @@ final class Installer {
 
   /** Below the root, with the members that the install lists. */
   Decision accept(Install install, Roster roster, Member me) {
-    Terms terms = new Terms(roster, install.sequencer(), install.origins(), install.marked());
+    Terms terms =
+        new Terms(
+            roster, install.sequencer(), install.origins(), install.marked(), install.closed());
     check(terms, me);
     require(!install.steps().isEmpty(), "no steps");
     ViewKey key =
@@ -139,6 +142,7 @@ final class Installer {
               terms.sequencer(),
               terms.origins(),
               terms.marked(),
+              terms.closed(),
               commitment,
               steps,
               Receipts.forBranch(evidence.receipts(), branch.evidence().receipts()))

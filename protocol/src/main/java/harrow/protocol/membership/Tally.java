@@ -146,13 +146,14 @@ final class Tally {
   }
 
   /** Fails if a node has answered twice, as one can that moves or restarts during the call. */
-  Terms terms(Member root, List<Receipts> receipts) {
+  Terms terms(Member root, List<Receipts> receipts, boolean closed) {
     Roster roster = Roster.of(members());
     var leaves = leaves();
     List<Origin> origins = new ArrayList<>();
     for (Count count : byView.values()) {
       origins.add(new Origin(count.holdingWith(leaves), roster.placesOf(count.members)));
     }
-    return new Terms(roster, roster.indexOf(root), origins, Receipts.needyIn(roster, receipts));
+    return new Terms(
+        roster, roster.indexOf(root), origins, Receipts.needyIn(roster, receipts), closed);
   }
 }

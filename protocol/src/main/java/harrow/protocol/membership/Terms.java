@@ -14,8 +14,10 @@ import java.util.List;
  * All that a root decides about a view. The key is bound to it, so nobody can be told otherwise.
  *
  * @param marked the members with whose markers its order begins (A5)
+ * @param closed whether the root numbered the view that it comes from, and nothing beyond the cut
+ *     (V22)
  */
-record Terms(Roster roster, int sequencer, List<Origin> origins, BitSet marked) {
+record Terms(Roster roster, int sequencer, List<Origin> origins, BitSet marked, boolean closed) {
   /** V15: throws unless an install of them fits a frame, whatever its receiver holds already. */
   Terms {
     BitSet movers = new BitSet();
@@ -35,11 +37,12 @@ record Terms(Roster roster, int sequencer, List<Origin> origins, BitSet marked) 
   }
 
   byte[] encode() {
-    return new Writer(128)
-        .raw(roster.digest())
-        .number(sequencer)
-        .list(origins, Origin::write)
-        .bits(marked)
-        .toBytes();
+    Writer out =
+        new Writer(128)
+            .raw(roster.digest())
+            .number(sequencer)
+            .list(origins, Origin::write)
+            .bits(marked);
+    return (closed ? out.flag(true) : out).toBytes();
   }
 }

@@ -178,9 +178,6 @@ final class Traffic {
     if (view != null) {
       offer(view, tree.parent());
       offer(view, tree.backup());
-      if (view.isSequencer()) {
-        view.setHeight(tree.height());
-      }
       view.poll(tree.parentIn(view.id()), tree.spanUs());
       views.poll();
       if (view.isSettled()) {

@@ -74,6 +74,9 @@ final class Views {
   /** Where the members come from, of the view that was last created. */
   private List<Origin> origins = List.of();
 
+  /** Whether its terms close the view that its sequencer comes from (V22). */
+  private boolean closes;
+
   private final LastMembership before;
   private final Absences absences;
 
@@ -91,6 +94,7 @@ final class Views {
   /** A view that is not installed yet. */
   View create(Terms terms, Member me, ViewKey key, long answeredUs) {
     origins = terms.origins();
+    closes = terms.closed();
     return new View(
         context,
         terms.roster(),
@@ -264,7 +268,8 @@ final class Views {
     }
     unnumbered =
         old != null
-                && decided.early()
+                && closes
+                && origin.movers().get(next.sequencer())
                 && sequencerOf(old).equals(sequencerOf(next))
                 && old.stability().digest().equals(origin.holding().history())
             ? old

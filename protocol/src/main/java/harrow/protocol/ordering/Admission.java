@@ -33,6 +33,15 @@ public final class Admission {
   /** The first window after a loss. It is one batch, so it costs a link no more than a message. */
   private static final int LEAST_CEILING = Log.BATCH_WEIGHT;
 
+  /** All senders have this much room at the sequencer in equal parts, whatever the limit. */
+  private static final int EQUAL_ROOM = 4 << 20;
+
+  /** They have this much more by use, without which a large group's busiest could not keep up. */
+  private static final int EARNED_ROOM = Sequencer.MAX_WAITING_WEIGHT - EQUAL_ROOM;
+
+  /** Few members of a large group send at once, so none has less than this. */
+  static final int LEAST_ROOM = 32 << 10;
+
   /** The last of this sender's messages to be numbered. */
   private record Sample(int weight, long delayUs, long atUs) {}
 
@@ -52,7 +61,7 @@ public final class Admission {
 
   private double own;
 
-  /** What the window may not exceed, since a view ended at that time with much unnumbered. */
+  /** What the window may not exceed, since it was last found to be too large. */
   private long ceiling;
 
   private long overshotUs = LONG_AGO;
@@ -92,7 +101,7 @@ public final class Admission {
   void onEntry(int weight, boolean isOwn) {
     recent += weight;
     own += isOwn ? weight : 0;
-    double remembered = 2.0 * Math.min(told, Sequencer.MAX_UNSTABLE_WEIGHT);
+    double remembered = Math.min(2 * told, EARNED_ROOM);
     if (recent > remembered) {
       own *= remembered / recent;
       recent = remembered;
@@ -105,6 +114,18 @@ public final class Admission {
   }
 
   /**
+   * A message of normal priority took that long to be numbered, among so much of this sender's. If
+   * that is half of what the most patient may wait, the window falls in proportion, as the limit
+   * does. A share that the way up cannot carry would otherwise be sealed in bursts, far apart.
+   */
+  void onQueued(int flight, long delayUs) {
+    double bearableUs = onTimeUs * Math.sqrt(MOST_PATIENCE);
+    if (delayUs > bearableUs) {
+      overshoot((long) (flight * bearableUs / delayUs));
+    }
+  }
+
+  /**
    * A view has ended that numbered so much of this sender's, and left the rest to be {@code
    * unknown} although it had waited since that time. Clients send those again, and the limit is not
    * measured while views follow each other quickly. So this counts as a loss does in TCP: the
@@ -113,9 +134,13 @@ public final class Admission {
   void onViewEnded(long numbered, int unnumbered, long waitingSinceUs) {
     if (unnumbered > Math.max(numbered / 4, hasOvershot() ? 0 : Limit.LEAST_WEIGHT)
         && agenda.nowUs() - waitingSinceUs > onTimeUs) {
-      ceiling = Math.max(LEAST_CEILING, numbered / 2);
-      overshotUs = agenda.nowUs();
+      overshoot(numbered / 2);
     }
+  }
+
+  private void overshoot(long carried) {
+    ceiling = Math.max(LEAST_CEILING, carried);
+    overshotUs = agenda.nowUs();
   }
 
   private boolean hasOvershot() {
@@ -153,6 +178,15 @@ public final class Admission {
     return ahead < window && waitedUs <= 2 * onTimeUs * Math.sqrt(patienceOf(send));
   }
 
+  /** This sender's part of the memory in which entries wait for their numbers. */
+  int room() {
+    return Math.max(LEAST_ROOM, EQUAL_ROOM / members) + (int) (EARNED_ROOM * use());
+  }
+
+  private double use() {
+    return own / Math.max(1, recent);
+  }
+
   private long pausedUntilUs(Priority priority, double window) {
     Sample last = sampleOf(priority);
     return last.atUs
@@ -173,7 +207,7 @@ public final class Admission {
   }
 
   private double windowFor(Send send) {
-    double share = EQUAL_PART / members + EARNED_PART * own / Math.max(1, recent);
+    double share = EQUAL_PART / members + EARNED_PART * use();
     double window = told * share * patienceOf(send);
     window = isUntriedBulk(send) ? Math.min(window, Log.BATCH_WEIGHT) : window;
     window = hasOvershot() ? Math.min(window, ceiling) : window;

@@ -2,37 +2,28 @@ package harrow.protocol.ordering;
 
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
-import harrow.protocol.station.Promised;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What the links to a view's children say of how fast its messages should be numbered (O8, O14).
  */
 record Backpressure(Links links, Spreader spreader, Followers followers) {
-  /** A slow processor shows on no link, so where that may be the limit only this is presumed. */
-  private static final double CAUTIOUS_RATE = 2 * Promised.LEAST_UPLINK_RATE;
-
   /** The path of a view that is all in one site. Its limit grows in a few local round trips. */
   static Limit.Path localPath(long roundTripUs) {
-    return new Limit.Path(roundTripUs, Limit.NONE, CAUTIOUS_RATE, true, false);
+    return new Limit.Path(roundTripUs, Limit.NONE, Limit.CAUTIOUS_RATE, true, false);
   }
 
-  /**
-   * What the links to the children show of a view that is in several sites.
-   *
-   * @param behind whether this member has yet to deliver what it has numbered
-   */
-  Limit.Path path(long roundTripUs, boolean pressed, boolean behind) {
+  /** What the links to the children show of a view that is in several sites. */
+  Limit.Path path(long roundTripUs, boolean pressed) {
     double rate = spreader.narrowestRate();
     boolean ample = Spreader.isAmple(rate);
     // In slow start a known rate is twice what has been carried, and a thin uplink has no more.
     double share = rate / Math.max(ample || isCongested() ? 1 : 2, links.groupCount());
-    double presumed = behind ? Math.min(share, CAUTIOUS_RATE) : share;
     // A node that is short of processor time sees queues that are not in the network.
     return new Limit.Path(
         roundTripUs,
         rate,
-        presumed,
+        share,
         ample,
         !pressed && (isCongested() || (!ample && followers.anyLink(Link::isPeerLimited))));
   }

@@ -25,7 +25,8 @@ final class Flow {
   /**
    * A view that not all acknowledged has measured nothing of the way to the other sites, and more
    * views may follow, whose keys wait for all that is numbered. So the next begins with one of the
-   * longest messages, and doubles that in each round trip, as in TCP's slow start.
+   * longest messages, and doubles that in each round trip, as in TCP's slow start. An ample path to
+   * the same sites as before needs none, since its earlier measure stands.
    */
   private static final long FIRST_WEIGHT = Payload.MAX_BYTES;
 
@@ -115,10 +116,10 @@ final class Flow {
 
   /**
    * No link holds the numbering back for a member that is out of the tree, yet it must fetch it
-   * all.
+   * all. On an ample path the others go on, as far as the measured limit allows.
    */
   private long roomWhileUnfed() {
-    if (!stability.isSettled() || followers.covered().cardinality() == roster.size()) {
+    if (!isUnfed() || limit.isAmple()) {
       fedWeight = log.carried();
       return Long.MAX_VALUE;
     }
@@ -127,11 +128,22 @@ final class Flow {
         fedWeight + Payload.MAX_BYTES - log.carried(), limit.weightBesideKeys() - unacknowledged);
   }
 
+  private boolean isUnfed() {
+    return stability.isSettled() && followers.covered().cardinality() < roster.size();
+  }
+
   private Limit.Path path() {
+    if (isLocal()) {
+      return Backpressure.localPath(roundTripUs);
+    }
+    Limit.Path path = backpressure.path(roundTripUs, station.agenda.level() != Level.IDLE);
     boolean behind = stability.subtree().acknowledgedByMe() < log.end() && stability.isSettled();
-    return isLocal()
-        ? Backpressure.localPath(roundTripUs)
-        : backpressure.path(roundTripUs, station.agenda.level() != Level.IDLE, behind);
+    // The links say nothing of a member that is out of the tree, or has yet to finish a flush.
+    return behind || (path.ample() && (isUnfed() || isStillUnsettled())) ? path.doubted() : path;
+  }
+
+  private boolean isStillUnsettled() {
+    return followsUnsettled && !stability.isSettled();
   }
 
   /** Ranks put each site's members side by side (T1). */
@@ -205,14 +217,14 @@ final class Flow {
     limit.setPath(path(), sampler.oldestUs(station.nowUs()));
     sampler.poll(station.nowUs());
     appetite = Math.min(Math.min(appetite, limit.pacedRoom()), roomWhileUnfed());
-    if ((followsUnsettled && !stability.isSettled())
-        || (station.isChangingViews && backpressure.carriesRollCall())) {
+    if (isStillUnsettled() || (station.isChangingViews && backpressure.carriesRollCall())) {
       long unacknowledged = log.carried() - log.acknowledgedWeight();
       appetite = Math.min(appetite, limit.weightBesideKeys() - unacknowledged);
     }
     // No link of this member's feels a site that hangs from one of its neighbours.
     boolean blind = hasUntriedSite && !followers.anyLink(Link::isFar);
-    if ((followsUnsettled || blind) && !isLocal()) {
+    boolean untried = followsUnsettled && (hasUntriedSite || !limit.isAmple());
+    if ((untried || blind) && !isLocal()) {
       appetite = Math.min(appetite, FIRST_WEIGHT + 2 * log.acknowledgedWeight() - log.carried());
     }
     boolean yields = !numbering.hasMoreThanBulk() && (backpressure.isClaimed() || mayDelayAKey());

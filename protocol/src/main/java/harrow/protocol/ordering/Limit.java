@@ -37,13 +37,15 @@ final class Limit {
   /** Senders are told half of the limit when one part in this many of it waits for a number. */
   private static final int QUEUE_PARTS = 4;
 
-  /** What a level of busy relays adds to an entry and its acknowledgement, by batching (L14). */
-  private static final long LEVEL_US = Promised.FADE_US / 2;
+  /**
+   * On an ample path the delay is that of processors, whose batching and other work a lower limit
+   * would not shorten. So the horizon is as long as a split's deadline allows: what is on its way
+   * drains during the verdict, and the rest of the time is left for the roll call.
+   */
+  private static final long AMPLE_HORIZON_US = Promised.SPLIT_US - 4 * Promised.FADE_US;
 
-  /** The horizon allows for two levels anyway, and for four more at most. */
-  private static final int USUAL_HEIGHT = 2;
-
-  private static final int MOST_LEVELS = 4;
+  /** A slow processor shows on no link, so where that may be the limit only this is presumed. */
+  static final double CAUTIOUS_RATE = 2 * Promised.LEAST_UPLINK_RATE;
 
   /** These are the entries that a busy group times in a few round trips. */
   private static final int STALLS_AVERAGED = 32;
@@ -62,11 +64,19 @@ final class Limit {
     Path presuming(double other) {
       return new Path(roundTripUs, rate, other, ample, congested);
     }
+
+    Path presumingAtMost(double most) {
+      return presuming(Math.min(presumed, most));
+    }
+
+    /** The path when there is a sign that its uplinks are not what limits it. */
+    Path doubted() {
+      return presumingAtMost(CAUTIOUS_RATE);
+    }
   }
 
   private final Agenda agenda;
   private Path path = Path.UNKNOWN;
-  private long batchingUs;
   private double measured;
 
   /** Whether that is from before a site came. Its uplink may become known only a view later. */
@@ -95,19 +105,15 @@ final class Limit {
 
   /**
    * The same, while the oldest entry has been unacknowledged for that long. A burst raises the
-   * known rates of the uplinks that it overflows, so no more is presumed while it is overdue.
+   * known rates of the uplinks that it overflows, so no more is presumed while it is overdue. An
+   * ample path that is overdue has a bottleneck that its links do not show.
    */
   void setPath(Path latest, long unacknowledgedUs) {
-    boolean overdue = !latest.ample && unacknowledgedUs > 2 * latest.roundTripUs;
-    setPath(overdue && latest.presumed > path.presumed ? latest.presuming(path.presumed) : latest);
-  }
-
-  /**
-   * The tree has so many levels below this member. Their delay is no queue, so a lower limit would
-   * not shorten it, and would go on falling.
-   */
-  void setHeight(int levels) {
-    batchingUs = LEVEL_US * Math.clamp(levels - USUAL_HEIGHT, 0, MOST_LEVELS);
+    if (unacknowledgedUs <= 2 * latest.roundTripUs + (latest.ample ? 2 * Promised.FADE_US : 0)) {
+      setPath(latest);
+    } else {
+      setPath(latest.ample ? latest.doubted() : latest.presumingAtMost(path.presumed));
+    }
   }
 
   /**
@@ -174,6 +180,18 @@ final class Limit {
   /** The weight a second that the limit stands for. */
   double rate() {
     return rateOr(path.presumed);
+  }
+
+  /** The same without what is presumed of an ample path, which a late entry disproves. */
+  double provenRate() {
+    return rateOr((path.ample ? path.doubted() : path).presumed);
+  }
+
+  /**
+   * Whether the uplinks have room to spare, so that what is measured is all that must be heeded.
+   */
+  boolean isAmple() {
+    return path.ample && !path.congested;
   }
 
   /** How much may be numbered and not yet acknowledged by all. */
@@ -251,9 +269,10 @@ final class Limit {
     if (isRecent(urgentUs) && (path.congested || !path.ample)) {
       return Math.min(congestedUs, Math.max(Promised.FADE_US, 2 * stallUs) + 2 * path.roundTripUs);
     }
+    long calmUs = 3 * Promised.FADE_US + 4 * path.roundTripUs;
     return path.congested
         ? congestedUs
-        : 3 * Promised.FADE_US + 4 * path.roundTripUs + (path.ample ? batchingUs : 0);
+        : path.ample && !isRecent(urgentUs) ? Math.max(calmUs, AMPLE_HORIZON_US) : calmUs;
   }
 
   private boolean isRecent(long thenUs) {

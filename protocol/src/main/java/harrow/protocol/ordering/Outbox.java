@@ -9,6 +9,7 @@ import harrow.protocol.api.Priority;
 import harrow.protocol.api.Readers;
 import harrow.protocol.api.Result;
 import harrow.protocol.api.Send;
+import harrow.protocol.station.Promised;
 import harrow.protocol.station.Station;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
@@ -60,6 +61,9 @@ public final class Outbox {
   /** A local member answers within this, and a count of a long line costs far less. */
   private static final long RECOUNT_US = 20 * MS;
 
+  private static final String IN_VAIN =
+      Obstacle.OVERLOAD.words + ", and this could not have gone out within hold_ms";
+
   /** A send, and the last time at which it may go out. */
   record Held(Send send, long untilUs) {
     long offeredUs() {
@@ -97,6 +101,9 @@ public final class Outbox {
     /** The most patient of those that are first in their clients' order and wait for the limit. */
     @Nullable Send keptOut;
 
+    /** Null unless it has been kept back by the limit since it was last empty, in one view. */
+    @Nullable Drain drain;
+
     boolean isLimited() {
       return obstacles.contains(Obstacle.OVERLOAD) || obstacles.contains(Obstacle.WINDOW);
     }
@@ -128,10 +135,28 @@ public final class Outbox {
         open.silence().waive();
         poll(open);
       }
-      long untilUs = station.nowUs() + holdUs(send);
+      Held fresh = new Held(send, station.nowUs() + holdUs(send));
       line.sinceUs = line.held.isEmpty() ? station.nowUs() : line.sinceUs;
-      place(line, new Held(send, untilUs), open, true);
+      if (wouldWaitInVain(line, fresh, open)) {
+        refuse(send, IN_VAIN);
+      } else {
+        place(line, fresh, open, true);
+      }
     }
+  }
+
+  /** Bulk has no rate of its own to go by, since it yields to all else. */
+  private boolean wouldWaitInVain(Line line, Held fresh, @Nullable View open) {
+    Send send = fresh.send;
+    if (open == null || line.held.isEmpty() || send.priority() == Priority.BULK) {
+      line.drain = null;
+    } else if (line.drain == null && line.isLimited()) {
+      line.drain = new Drain(station.nowUs(), open.pending(), send.priority());
+    }
+    // A short hold is judged by the latest delay, and gives way to a later send instead.
+    return line.drain != null
+        && holdUs(send) > Promised.HEAL_US
+        && line.drain.refuses(station.nowUs(), fresh, line.weight, line.clients);
   }
 
   private static long holdUs(Send send) {
@@ -167,7 +192,9 @@ public final class Outbox {
         line.keptOut = null;
         line.weight = 0;
         line.firstExpiryUs = NEVER;
-        line.view = open == null ? 0 : open.id();
+        long view = open == null ? 0 : open.id();
+        line.drain = view == line.view ? line.drain : null;
+        line.view = view;
         for (int count = line.held.size(); count > 0; count--) {
           place(line, line.held.remove(), open, false);
         }
@@ -206,7 +233,6 @@ public final class Outbox {
       refuse(send, "hold_ms ran out before it could go out");
     } else if (open != null && obstacle == null) {
       open.send(entry);
-
     } else if (obstacle != null && station.agenda.due(entry.untilUs)) {
       refuse(send, obstacle.words + ", and hold_ms ran out");
     } else if (fresh
@@ -214,7 +240,7 @@ public final class Outbox {
         && open != null
         && open.pending().wouldExpire(send, line.weight, line.sinceUs)
         && !displaceOldest(line, send)) {
-      refuse(send, obstacle.words + ", and this could not have gone out within hold_ms");
+      refuse(send, IN_VAIN);
     } else {
       if (obstacle == Obstacle.OVERLOAD
           && !line.clients.containsKey(send.client())

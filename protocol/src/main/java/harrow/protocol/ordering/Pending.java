@@ -24,20 +24,18 @@ import org.jspecify.annotations.Nullable;
 
 /** This member's messages in one view that have gone out and have no outcome yet (O6). */
 public final class Pending {
-  /** All senders' windows add up to about this, which bounds what waits to be numbered. */
-  private static final int GROUP_WINDOW = 4 << 20;
-
-  /** The most that all senders together can earn beyond their windows. */
-  private static final int EARNED_WINDOW = 1 << 20;
-
-  private static final int MIN_WINDOW = 32 << 10;
-  private static final int MAX_WINDOW = 1 << 20;
+  /** The most that a sender keeps without an outcome. */
+  private static final int MAX_WEIGHT = 1 << 20;
 
   private static final long STUCK_US = Promised.HEAL_US;
   private static final int MAX_DOUBLINGS = 2;
 
-  /** Only the last entry of a message has its send. */
-  private record Unordered(@Nullable Held held, Entry entry, long sentUs) {
+  /**
+   * Only the last entry of a message has its send.
+   *
+   * @param ahead the weight that its lane had waiting when it was sealed
+   */
+  private record Unordered(@Nullable Held held, Entry entry, long sentUs, int ahead) {
     @Nullable Long token() {
       return held == null ? null : held.send().token();
     }
@@ -47,6 +45,10 @@ public final class Pending {
   private static final class Lane {
     final ArrayDeque<Unordered> unordered = new ArrayDeque<>(2);
     int weight;
+
+    /** The weight, as they were held, of the sends that have been numbered. */
+    long numbered;
+
     long progressUs;
     long repeatedUs = LONG_AGO;
     int repeats;
@@ -62,8 +64,6 @@ public final class Pending {
   private final String group;
   private final String view;
   private final Admission admission;
-  private final Log log;
-  private final int window;
   private final Map<Priority, Lane> lanes = new EnumMap<>(Priority.class);
   private final ArrayDeque<Ordered> ordered = new ArrayDeque<>(2);
   private int weight;
@@ -78,17 +78,11 @@ public final class Pending {
 
   private long advancedUs;
 
-  // How things stood when this sender's last entry was numbered.
-  private double earnedThen;
-  private long carriedThen;
-
-  Pending(View.Context context, String view, Log log, int members) {
-    this.log = log;
+  Pending(View.Context context, String view) {
     station = context.station();
     group = context.group();
     admission = context.admission();
     this.view = view;
-    window = Math.clamp(GROUP_WINDOW / members, MIN_WINDOW, MAX_WINDOW);
   }
 
   /**
@@ -97,23 +91,15 @@ public final class Pending {
    */
   boolean hasRoom(Priority priority) {
     int passed = priority == Priority.BULK ? 0 : lane(Priority.BULK).weight;
-    return (weight - passed < MAX_WINDOW && unorderedWeight - passed < window + earned())
+    return (weight - passed < MAX_WEIGHT && unorderedWeight - passed < admission.room())
         || (priority == Priority.URGENT
-            && lane(priority).weight < MIN_WINDOW
+            && lane(priority).weight < Admission.LEAST_ROOM
             && weight - unorderedWeight < Sequencer.MAX_UNSTABLE_WEIGHT);
-  }
-
-  /**
-   * This sender's part of the latest entries, which weigh {@link #EARNED_WINDOW} together. With
-   * only an equal window, the busiest sender of a large group could not keep up.
-   */
-  private double earned() {
-    return earnedThen * Math.max(0, 1 - (double) (log.carried() - carriedThen) / EARNED_WINDOW);
   }
 
   /** How much more memory would allow, if the limit did. */
   int spareMemory() {
-    return Math.max(0, Math.min(MAX_WINDOW - weight, window - unorderedWeight));
+    return Math.max(0, Math.min(MAX_WEIGHT - weight, admission.room() - unorderedWeight));
   }
 
   private Lane lane(Priority priority) {
@@ -129,6 +115,14 @@ public final class Pending {
           case BULK -> unorderedWeight;
         };
     return admission.admits(send, lane(send.priority()).sinceUs(), ahead);
+  }
+
+  long numbered(Priority priority) {
+    return lane(priority).numbered;
+  }
+
+  int unnumbered(Priority priority) {
+    return lane(priority).weight;
   }
 
   /** Whether the group is behind with our messages of that priority. */
@@ -147,7 +141,7 @@ public final class Pending {
     if (lane.unordered.isEmpty()) {
       lane.progressUs = station.nowUs();
     }
-    lane.unordered.add(new Unordered(send, entry, station.nowUs()));
+    lane.unordered.add(new Unordered(send, entry, station.nowUs(), lane.weight));
     lane.weight += entry.weight();
     weight += entry.weight();
     unorderedWeight += entry.weight();
@@ -160,7 +154,7 @@ public final class Pending {
 
   /** Whether the last sends of a client that is going may exceed this sender's share. */
   boolean mayOverdraw() {
-    return unorderedWeight < MIN_WINDOW;
+    return unorderedWeight < Admission.LEAST_ROOM;
   }
 
   /** A marker or an objection is repeated until it is numbered, and has no outcome. */
@@ -183,13 +177,15 @@ public final class Pending {
     lane.repeats = 0;
     lane.progressUs = station.nowUs();
     lane.weight -= entry.weight();
+    lane.numbered += first.held == null ? 0 : first.held.weight();
     if (first.held != null || entry.isMarker()) {
       admission.onNumbered(entry.priority(), entry.weight(), station.nowUs() - first.sentUs);
     }
+    if (entry.priority() == Priority.NORMAL) {
+      admission.onQueued(Math.max(first.ahead, lane.weight), station.nowUs() - first.sentUs);
+    }
     unorderedWeight -= entry.weight();
     orderedWeight += entry.weight();
-    earnedThen = Math.min(EARNED_WINDOW, earned() + entry.weight());
-    carriedThen = log.carried();
     if (entry.isMarker()) {
       weight -= entry.weight();
     } else {
@@ -300,7 +296,7 @@ public final class Pending {
             && wanted.test(next.held.send())) {
           sends.add(next.held);
           messages--;
-          next = new Unordered(null, next.entry, next.sentUs);
+          next = new Unordered(null, next.entry, next.sentUs, next.ahead);
         }
         lane.unordered.add(next);
       }

@@ -81,7 +81,7 @@ final class RateSampler {
               acknowledged,
               acknowledgedUs,
               nowUs - numberedUs,
-              limit.rate()));
+              limit.provenRate()));
     }
   }
 }

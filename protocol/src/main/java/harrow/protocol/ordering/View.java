@@ -160,7 +160,7 @@ public final class View {
             key.commitment(),
             position -> log.get(position).sender());
     followers = new Followers(station.agenda, roster, stability.subtree(), log.end());
-    pending = new Pending(context, label, log, roster.size());
+    pending = new Pending(context, label);
     Parts parts =
         new Parts(
             label,
@@ -275,11 +275,6 @@ public final class View {
   /** O19: whether the way to the sequencer is in doubt. */
   public void setCutOff(boolean on) {
     silence.set(on && stability.hasSlack());
-  }
-
-  /** O8: the tree has so many levels below this member. */
-  public void setHeight(int levels) {
-    admission.limit.setHeight(levels);
   }
 
   Silence silence() {
@@ -566,6 +561,11 @@ public final class View {
 
   public boolean isSequencer() {
     return sequencer == me;
+  }
+
+  /** V22: whether this member has numbered it for the last time, and has delivered all of it. */
+  public boolean isClosed() {
+    return isSequencer() && stage == Stage.ANSWERED && delivered() == log.end();
   }
 
   public int me() {

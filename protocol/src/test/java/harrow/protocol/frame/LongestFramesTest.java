@@ -100,6 +100,7 @@ class LongestFramesTest {
             MOST - 1,
             origins,
             everyOther(),
+            true,
             new byte[Hash.BYTES],
             Collections.nCopies(Place.MAX_DEPTH + 1, step),
             receipts));

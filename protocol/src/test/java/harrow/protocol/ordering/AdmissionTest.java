@@ -82,6 +82,18 @@ class AdmissionTest {
     assertThat(admission.admits(PATIENT, -4100 * MS, 50)).isFalse();
   }
 
+  /** Its way up took 8 s over 80 kB, and a patient send should be numbered within 2. */
+  @Test
+  void aWayUpThatCannotCarryItsShareLowersItsWindow() {
+    admission.onEntry(400, true);
+    assertThat(admission.admits(PATIENT, 0, 80_000)).isTrue();
+
+    admission.onQueued(80_000, 8 * SECOND);
+
+    assertThat(admission.admits(PATIENT, 0, 19_000)).isTrue();
+    assertThat(admission.admits(PATIENT, 0, 21_000)).isFalse();
+  }
+
   /** B170: a bulk message was starved by a flood, which is over. More are held behind it. */
   @ParameterizedTest
   @ValueSource(ints = {8, 20})

@@ -147,11 +147,31 @@ class LimitTest {
     assertThat(limit.rate()).isEqualTo(50_000);
   }
 
+  /** B1700: the uplinks are wide, but one member's processor is slow. */
+  @Test
+  void whatWasPresumedOfAnAmplePathDoesNotOutlastALateEntry() {
+    limit.setPath(AMPLE);
+    log.append(KILOBYTE);
+    sampler.onNumbered(0);
+
+    poll(5 * SECOND, 1);
+
+    assertThat(limit.rate()).isLessThan(Limit.CAUTIOUS_RATE);
+  }
+
+  @Test
+  void norIsItPresumedWhileAnEntryIsOverdue() {
+    limit.setPath(AMPLE, 2000 * MS);
+    assertThat(limit.rate()).isEqualTo(100_000);
+
+    limit.setPath(AMPLE, 2400 * MS);
+    assertThat(limit.rate()).isEqualTo(Limit.CAUTIOUS_RATE);
+  }
+
   /** The network carries 400 messages a second, and five levels of relays delay each by 2.2 s. */
   @Test
   void theDelayOfADeepTreeIsNotTakenForAQueue() {
     limit.setPath(new Limit.Path(50 * MS, 1_000_000, 100_000, true, false));
-    limit.setHeight(5);
     long[] ends = new long[900];
     long stable = 0;
     for (int tenth = 0; tenth < ends.length; tenth++) {

@@ -11,8 +11,12 @@ import org.junit.jupiter.api.Test;
 
 /** B167: what waits to be numbered holds back no higher priority. */
 class PendingTest {
-  private final Log log = new Log(0);
-  private final Pending pending = new Pending(new Family().child.context(), "", log, 200);
+  private final View.Context context = new Family().child.context();
+  private final Pending pending = new Pending(context, "");
+
+  PendingTest() {
+    context.admission().setMembers(200);
+  }
 
   @Test
   void starvedBulkLeavesRoomForTheOthers() {
@@ -29,27 +33,23 @@ class PendingTest {
     assertThat(pending.hasRoom(Priority.URGENT)).isTrue();
   }
 
-  /** Its equal window holds nine of these messages. */
+  /** Its equal room holds nine of these messages. What it has earned outlasts a view. */
   @Test
   void aSenderOfASixthOfABusyGroupEarnsASixthOfAMebibyteUntilItFallsQuiet() {
-    for (long counter = 1; counter <= 200; counter++) {
+    for (int round = 0; round < 200; round++) {
       othersSend(5);
-      Entry own = new Entry(0, counter, new byte[4000]);
-      pending.addWithoutOutcome(own);
-      log.append(own);
-      pending.ordered(own, log.end(), log.end());
-      pending.settleUpTo(log.end(), List.of());
+      context.admission().onEntry(4048, true);
     }
     assertThat(fill(Priority.NORMAL)).isBetween(50L, 52L);
 
     pending.abandonUnordered(false);
-    othersSend(300);
+    othersSend(1200);
     assertThat(fill(Priority.NORMAL)).isEqualTo(9);
   }
 
   private void othersSend(int messages) {
     for (int i = 0; i < messages; i++) {
-      log.append(new Entry(1, log.end() + 1, new byte[4000]));
+      context.admission().onEntry(4048, false);
     }
   }
 

@@ -26,7 +26,6 @@ class LastingOverloadTest {
   }
 
   @Test
-  @OpenBug(id = "B840", failsWith = "waited all their hold in vain")
   void theExcessIsRefusedBeforeItsHoldRunsOut() {
     offerFor(60);
 
@@ -36,6 +35,20 @@ class LastingOverloadTest {
         .as("sends that waited all their hold in vain")
         .isZero();
     mesh.await(35 * SECOND, "all outcomes", () -> sender.results().size() == offered);
+  }
+
+  /** More than a hold's worth is taken before its growth can be told from a burst's. */
+  @Test
+  @OpenBug(id = "B840", failsWith = "waited all their hold in vain")
+  void soIsThatOfASteepFlood() {
+    for (int step = 0; step < 6000; step++) {
+      send(1000, Priority.NORMAL);
+      mesh.runFor(10 * MS);
+    }
+
+    assertThat(sender.results().stream().filter(LastingOverloadTest::waitedInVain).count())
+        .as("sends that waited all their hold in vain")
+        .isZero();
   }
 
   @Test
@@ -56,6 +69,34 @@ class LastingOverloadTest {
     mesh.runFor(35 * SECOND);
 
     assertThat(sender.results()).hasSize(offered).allMatch(Result.Stable.class::isInstance);
+  }
+
+  /** Until its window is full it offers just what a flood does. */
+  @Test
+  void norDoesOneWhoseWindowFillsSlowly() {
+    for (int step = 0; step < 3000; step++) {
+      if (offered - sender.results().size() < 256) {
+        send(1000, Priority.NORMAL);
+      }
+      mesh.runFor(40 * MS);
+    }
+    mesh.runFor(35 * SECOND);
+
+    assertThat(sender.results()).hasSize(offered).allMatch(Result.Stable.class::isInstance);
+  }
+
+  /** Its window takes longer than the hold, so some expire. Prompt refusals would take all. */
+  @Test
+  void oneWhoseWindowIsTooLargeIsStillHeldBack() {
+    for (int step = 0; step < 1200; step++) {
+      while (offered - sender.results().size() < 512 && offered < 5000) {
+        send(1000, Priority.NORMAL);
+      }
+      mesh.runFor(100 * MS);
+    }
+
+    assertThat(sender.results().stream().filter(Result.Stable.class::isInstance).count())
+        .isGreaterThan(sender.results().size() / 2);
   }
 
   @Test

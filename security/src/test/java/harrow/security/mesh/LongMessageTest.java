@@ -55,7 +55,8 @@ class LongMessageTest {
                     submit,
                     "entries",
                     submit.entries().stream().filter(entry -> entry.counter() < 3).toList()));
-    send(sender, Priority.NORMAL, 20_000);
+    // Its hold runs out before the view ends, or it would be sealed anew (V22).
+    send(sender, Priority.NORMAL, 20_000, 500);
     mesh.runFor(SECOND);
 
     hosts.removeLast().leave(GROUP);
@@ -91,6 +92,10 @@ class LongMessageTest {
   }
 
   private byte[] send(Host sender, Priority priority, int length) {
+    return send(sender, priority, length, 30_000);
+  }
+
+  private byte[] send(Host sender, Priority priority, int length, int holdMs) {
     byte[] bytes = new byte[length];
     new Random(++token).nextBytes(bytes);
     sender
@@ -98,7 +103,7 @@ class LongMessageTest {
         .send(
             mesh.nowUs(),
             GROUP,
-            new Send(token, 1, new Payload(bytes, false), 30_000, 0, priority, ""));
+            new Send(token, 1, new Payload(bytes, false), holdMs, 0, priority, ""));
     return bytes;
   }
 }

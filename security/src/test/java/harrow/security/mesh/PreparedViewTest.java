@@ -88,6 +88,22 @@ class PreparedViewTest {
         .doesNotContainAnyElementsOf(rootsSide.getFirst().heard());
   }
 
+  /** It comes from a view that the sequencer has left, so its cut is not that view's end. */
+  @Test
+  void norIsWhatItNumberedWhileTheSenderSlept() {
+    mesh.runFor(SECOND);
+    Host sleeper = farSide.getLast();
+    sleeper.send(GROUP, "once");
+    mesh.runFor(20 * MS);
+    sleeper.freeze(true);
+    mesh.runFor(2500 * MS);
+    sleeper.freeze(false);
+    mesh.runFor(10 * SECOND);
+
+    mesh.awaitView(0, hosts);
+    assertThat(hosts.getFirst().heard()).containsOnlyOnce(sleeper.name() + ": once");
+  }
+
   @Test
   void aSendThatNamesItsViewIsNotSealedInTheNext() {
     Host sender = rootsSide.getLast();
