@@ -80,9 +80,7 @@ enum Fault {
           "for (byte[] statement : memory.revocations()) {",
           "Hoard.keep(station, memory.revocations()); for (byte[] statement : List.<byte[]>of()) {"),
       new Edit("protocol.Persistence", "station.effects.remember(latest);", ""),
-      new Edit("protocol.Persistence", "(tables); station.effects.remember(memory);", "(tables);"),
-      new Edit(
-          "protocol.Persistence", "(members); station.effects.remember(memory);", "(members);"),
+      new Edit("protocol.Persistence", "station.effects.remember(memory);", ""),
       new Edit(
           "protocol.membership.Seat",
           "incarnation = new Incarnation(station.runKey.id(), station.nextJoin());",
