@@ -8,6 +8,11 @@
   </parent>
   <artifactId>harrow-node</artifactId>
 
+  <properties>
+    <!-- The launcher gives a hash of the sources. -->
+    <harrow.build>unpackaged</harrow.build>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>harrow</groupId>
@@ -56,6 +61,12 @@
   </dependencies>
 
   <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+        <filtering>true</filtering>
+      </resource>
+    </resources>
     <plugins>
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>

@@ -17,9 +17,9 @@ import harrow.cli.talk.SubCommand;
 import harrow.cli.talk.ValuesCommand;
 import harrow.cli.training.NodeClasses;
 import harrow.cli.web.WebCommand;
+import harrow.node.version.Build;
 import harrow.protocol.api.Protocol;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -121,11 +121,7 @@ public final class Main {
   static final class Version implements IVersionProvider {
     @Override
     public String[] getVersion() {
-      String version = Main.class.getPackage().getImplementationVersion();
-      return new String[] {
-        "harrow " + Objects.requireNonNullElse(version, "(unpackaged)"),
-        "wire version " + Protocol.WIRE_VERSION
-      };
+      return new String[] {"harrow " + Build.VERSION, "wire version " + Protocol.WIRE_VERSION};
     }
   }
 }

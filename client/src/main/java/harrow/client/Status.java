@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param site its label, or else the name that it and its neighbours have found, which begins with
  *     a tilde
+ * @param version its build, such as {@code 0.2.0+3fa9c2d41b07}; empty if it is too old to say
  * @param runtime {@code native} if the node was compiled ahead of time, or else {@code jvm}
  * @param authority the fingerprint of the authority that enrolled it
  * @param grants patterns of the groups that it may join
@@ -27,6 +28,7 @@ public record Status(
     String site,
     Uplink uplink,
     String listen,
+    String version,
     String runtime,
     String authority,
     List<String> grants,
@@ -65,6 +67,7 @@ public record Status(
         site,
         uplink,
         listen,
+        "",
         "",
         authority,
         grants,

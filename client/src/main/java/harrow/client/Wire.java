@@ -143,6 +143,7 @@ final class Wire {
             json.path("uplink").path("bits_per_s").asLong(),
             json.path("uplink").path("congested").asBoolean()),
         text(json, "listen"),
+        text(json, "version"),
         text(json, "runtime"),
         text(json, "authority"),
         texts(json, "grants"),

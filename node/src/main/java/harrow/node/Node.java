@@ -27,6 +27,7 @@ import harrow.node.trouble.Trouble;
 import harrow.node.udp.Addresses;
 import harrow.node.udp.Interfaces;
 import harrow.node.udp.UdpPort;
+import harrow.node.version.Build;
 import harrow.protocol.Engine;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Memory;
@@ -155,7 +156,8 @@ public final class Node {
           log.info(
               ("ready node=" + settings.identity().name())
                   + (" listen=" + settings.listen())
-                  + (" socket=" + settings.socket()));
+                  + (" socket=" + settings.socket())
+                  + (" version=" + Build.VERSION));
           names.onLapse(former -> {
             if (!settings.peers().contains(former)) {
               loop.submit(_ -> switchboard.protocol().forget(former));

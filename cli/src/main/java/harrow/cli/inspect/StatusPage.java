@@ -72,8 +72,9 @@ record StatusPage(Status status, boolean all) {
     lines.add(uplink(status.uplink()));
     lines.add(
         Ink.FAINT.on(
-            "runs %s, authority %s, may join %s"
+            "%sruns %s, authority %s, may join %s"
                 .formatted(
+                    status.version().isEmpty() ? "" : "version " + status.version() + ", ",
                     status.runtime().equals("native") ? "as a native program" : "on the JVM",
                     Words.key(status.authority()),
                     status.grants().isEmpty() ? "no group" : String.join(" ", status.grants()))));

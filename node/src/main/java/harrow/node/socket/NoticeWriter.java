@@ -3,6 +3,7 @@ package harrow.node.socket;
 import com.fasterxml.jackson.core.JsonGenerator;
 import harrow.node.clients.Notice;
 import harrow.node.trouble.Trouble;
+import harrow.node.version.Build;
 import harrow.protocol.api.Audit;
 import harrow.protocol.api.Bottleneck;
 import harrow.protocol.api.Event;
@@ -104,6 +105,7 @@ public final class NoticeWriter {
     begin("hello");
     json.writeStringField("node", self.name());
     json.writeNumberField("protocol", PROTOCOL);
+    json.writeStringField("version", Build.VERSION);
     json.writeNumberField("clock_ms", hello.clockMs());
     json.writeNumberField("started_ms", self.startedMs());
     json.writeObjectFieldStart("supports");
@@ -243,6 +245,7 @@ public final class NoticeWriter {
     json.writeBooleanField("congested", status.site().congested());
     json.writeEndObject();
     json.writeStringField("listen", self.listen().toString());
+    json.writeStringField("version", Build.VERSION);
     json.writeStringField("runtime", self.runtime());
     json.writeStringField("authority", self.authority());
     strings("grants", self.grants().get());

@@ -1,0 +1,2 @@
+/** Which build this is. */
+package harrow.node.version;
