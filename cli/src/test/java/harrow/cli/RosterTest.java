@@ -208,6 +208,7 @@ class RosterTest {
     assertThat(run(APPLY).err()).contains("cannot write");
     var promised = CredentialFiles.loadLedger(home.resolve("ca"));
     assertThat(home.resolve("keys/ana/device.key")).doesNotExist();
+    assertThat(refused(INSTALL)).contains("has no credential");
 
     Files.delete(obstacle);
     Files.delete(obstacle.getParent());
@@ -217,6 +218,17 @@ class RosterTest {
     assertThat(CredentialFiles.loadLedger(home.resolve("ca"))).hasSize(3).isEqualTo(promised);
     assertIsAna("keys/ana");
     assertThat(leftOver).doesNotExist();
+  }
+
+  @Test
+  void aKeyThatAKillLeftWithoutItsNameIsNotTakenForLost() throws IOException {
+    succeed(APPLY);
+    Path key = home.resolve("keys/ana/device.key");
+    Files.move(key, key.resolveSibling(".device.key.unfinished"));
+
+    assertThat(refused(INSTALL)).contains("is unfinished");
+    assertThat(succeed(APPLY)).startsWith("ana: files written again");
+    assertIsAna("keys/ana");
   }
 
   @Test

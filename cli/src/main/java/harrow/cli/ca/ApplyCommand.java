@@ -7,6 +7,7 @@ import harrow.crypto.Credential;
 import harrow.crypto.TextFiles;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,6 +71,9 @@ final class ApplyCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    if (Files.isRegularFile(out)) {
+      throw new IOException(out + " is a file, and --out takes a directory");
+    }
     RosterFile roster = RosterFile.read(file);
     if (!roster.unknownColumns().isEmpty()) {
       warn("these columns are ignored: " + Words.list(roster.unknownColumns()));

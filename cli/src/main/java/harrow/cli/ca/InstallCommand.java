@@ -102,6 +102,10 @@ final class InstallCommand implements Callable<Integer> {
 
   /** Returns what the node would be, unless that would cost the device what it has. */
   private Identity check(Path target) throws IOException {
+    if (Files.notExists(source.resolve(CREDENTIAL))) {
+      throw new IOException(
+          source + " has no credential: give one device's directory, once `apply` has finished it");
+    }
     Credential offered =
         CredentialFiles.loadCredential(
             source.resolve(CREDENTIAL), CredentialFiles.loadAuthority(source));
@@ -111,7 +115,9 @@ final class InstallCommand implements Callable<Integer> {
               .formatted(target, offered.name()));
     }
     boolean isNew = !Files.exists(target.resolve(DEVICE_KEY));
-    if (isNew && Files.notExists(source.resolve(DEVICE_KEY))) {
+    if (isNew && CredentialFiles.holdsDraftKey(source, offered)) {
+      throw new IOException(source + " is unfinished: run the command that wrote it again");
+    } else if (isNew && Files.notExists(source.resolve(DEVICE_KEY))) {
       throw new IOException(
           "neither %s nor %s has the device.key of %s: if that is gone, revoke the name and enrol a new one"
               .formatted(source, target, offered.name()));
