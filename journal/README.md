@@ -115,6 +115,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 ### The process
 
 - [A socket that only sends](sending-socket.md)
+- [A node compiled ahead of time](native-node.md)
 - [How a node's JVM is set up](jvm.md)
 - [A drill at the start](warm-start.md)
 - [Native cryptography](native-crypto.md)
