@@ -46,7 +46,9 @@ class OddHostsIT {
 
   @Test
   void aKernelWithoutIpv6LeavesIpv4() {
-    ana.start("HARROW_JAVA_OPTS=-Djava.net.preferIPv4Stack=true " + NODE + "--listen '[::]'")
+    // Only the JVM heeds this property, so the launcher must be free to choose it.
+    String without = "HARROW_RUNTIME= HARROW_JAVA_OPTS=-Djava.net.preferIPv4Stack=true ";
+    ana.start(without + NODE + "--listen '[::]'")
         .shows("has no IPv6")
         .shows("ready.* listen=0.0.0.0");
   }
