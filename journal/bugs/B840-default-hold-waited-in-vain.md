@@ -20,6 +20,11 @@ Clients that send again were also refused 60% more often in a simulated storm. A
 
 The second could be mended, but the first is in the idea. Until its window is full, such a client sends just what a flood does. Refusing only what is sure to expire would spare it, but the rate over the next 30 s is not known so well.
 
-**Still open.** A `hold_ms` of under 10 s tells the node that a client prefers prompt refusals.
+**Fix, for floods of up to about three times the rate.** A client is refused at once if its queue has set a record in each of three periods of 5 s, and the send would need over seven eighths of its hold. The rate is the median of those periods.
+The best rate was tried first, and let sends expire. So did the rate of sealing, which varies by a fifth, so sends count when they are numbered.
+In one draw a client with a full window passed for growing, and each refusal then brought its next send. So sealed sends count as queued, and no more is refused than twice the growth.
+*Cost:* a steady producer whose window would fill only at a wait of 26 to 30 s now loses its excess, where it would have been slowed.
 
-**Test.** `LastingOverloadTest.theExcessIsRefusedBeforeItsHoldRunsOut`, expected to fail. The others there guard the plain uses.
+**Still open.** A steeper flood has more than a hold's worth queued before 15 s are over, and bulk has no rate of its own. A `hold_ms` of under 10 s tells the node that a client prefers prompt refusals.
+
+**Test.** `LastingOverloadTest.theExcessIsRefusedBeforeItsHoldRunsOut`, and `ThinJoinerTest`. `soIsThatOfASteepFlood` is expected to fail. The others there guard the plain uses.
