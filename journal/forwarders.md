@@ -30,6 +30,29 @@ These are single simulated runs, and two runs of nearly the same code differ by 
 | a large rise is believed at once; grades count for more; slack reaches members that stand aside | 3.7 (858) | 3.3 (837) |
 | the same, and each move adds to the discount | 4.2 (408) | 3.8 (547) |
 
+## With the real clock, on fresh seeds
+
+**The bar of 3 s in the worst of ten seeds is not met.** Six fresh seeds were run, once each, at the commit that brought this in. None broke a promise, missed a message or made a needless view.
+
+| seed | 101 | 102 | 103 | 104 | 105 | 106 | 1 (tuned on) | 25 (tuned on) |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| wait p99, s | **8.3** | 1.4 | 2.0 | **11.7** | 1.7 | **3.3** | 2.2 | 2.8 |
+| with the two changes below | 9.6, and two broken promises | | | 23.6 | | 3.8 | | 3.2 |
+
+- Under seed 104 seven of the valley's twelve machines are slow, and all twelve are 87 to 97% busy. There is nowhere to move work to.
+- Under seed 101 the busiest group has its root in a convoy of two machines, which are 91 and 96% busy. The root's site is still drawn by a hash, whatever its size or load.
+- Where a group lacks a fast machine's first node, a slow machine's first outranks that machine's others. One such pair stood at 99% and 78%. Small sites suffer most from that.
+
+We then counted a badly starved node as 120% busy, and let a starved child move to a parent with which it had a session. All four runs were worse, so both were dropped.
+
+`busy-root` had a wait p99 of 0.61 and 0.73 s, against 0.52 to 0.65 with shedding. `hot-300` had 7.3 s while its tree narrowed a second after the surge began, and 5.7 and 5.8 s with an average over half a second. These were without the clock.
+
+## Left open
+
+- A member that comes from a narrow tree, or one with loads, keeps that shape under a new parent that has nothing to tell. It costs only time.
+- In a test that starves a forwarder whose machine seems only 60% busy, two leaves stay with it. Shedding moved them. Why has not been traced.
+- A grade rests on the readings before a member's first answer, which may be 10% out.
+
 ## What we learned
 
 - **Moves are dear.** The more there were, the longer the waits. A child that moves is fed twice, its subtree sends again what was open, and its receipts wait for new reports. All that grows with the backlog, so a quick controller feeds the overload that it answers.
