@@ -558,6 +558,7 @@ Their pages were written while they were open.
 - [B503](bugs/B503-withdrawn-person-reads-on.md): a withdrawn person reads later lines and photos
 - [B504](bugs/B504-two-invitations-at-once.md): two invitations at once leave two links
 - [B505](bugs/B505-another-local-user.md): any user of the machine speaks as its node
+- [B1750](bugs/B1750-a-reset-connection-takes-the-next-owner.md): a connection that was reset passes as the next from its port
 - [B506](bugs/B506-replacement-reads-held-messages.md): a replacement reads kept messages from before its enrolment
 - [B507](bugs/B507-kept-send-for-one-view.md): a kept send for one view is read outside it
 - [B508](bugs/B508-narrower-revocation.md): ending a deputy overwrites a wider revocation

@@ -43,7 +43,7 @@ Refusing `harrow leave` for a group that the settings name would have broken scr
 
 After 1,030 local connections had come and closed, the bridge served no new client for over 10 s. It looked like a lack of descriptors, and was not.
 The bridge read `/proc/net/tcp` on its event loop to find each connection's user, six times for one that had closed, at about 15 ms a table. A burst now shares one reading.
-Netlink's `sock_diag` would answer for one connection directly, but the services' sandbox has no such sockets. Connections that were reset before they were accepted leave no row, and still cost their readings.
+Netlink's `sock_diag` would answer for one connection directly, but the services' sandbox has no such sockets. [B1750](bugs/B1750-a-reset-connection-takes-the-next-owner.md) has the connections that were reset before they were accepted.
 
 ## arm64
 

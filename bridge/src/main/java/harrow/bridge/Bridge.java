@@ -15,6 +15,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.AbstractNioChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.mqtt.MqttDecoder;
@@ -23,7 +24,7 @@ import io.netty.handler.flush.FlushConsolidationHandler;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
-import java.net.SocketAddress;
+import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
@@ -35,7 +36,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -77,7 +78,7 @@ public final class Bridge implements AutoCloseable {
    * What the operator has chosen.
    *
    * @param keep how long publications of QoS 1 are kept for devices that are away, if at all
-   * @param welcome whether a connection may go on to its password, by its local and remote address
+   * @param welcome whether a connection may go on to its password
    */
   public record Settings(
       InetSocketAddress listen,
@@ -85,7 +86,7 @@ public final class Bridge implements AutoCloseable {
       LocalTopics local,
       StatePlace state,
       Optional<Duration> keep,
-      BiPredicate<SocketAddress, SocketAddress> welcome) {}
+      Predicate<SocketChannel> welcome) {}
 
   private Bridge(EventLoopGroup loop, Settings settings, Consumer<String> log) throws IOException {
     this.loop = loop;
@@ -132,10 +133,10 @@ public final class Bridge implements AutoCloseable {
             // A client without a keep-alive that has vanished would hold its place for ever.
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childHandler(
-                new ChannelInitializer<>() {
+                new ChannelInitializer<AbstractNioChannel>() {
                   @Override
-                  protected void initChannel(Channel channel) {
-                    if (settings.welcome().test(channel.localAddress(), channel.remoteAddress())) {
+                  protected void initChannel(AbstractNioChannel channel) {
+                    if (settings.welcome().test((SocketChannel) channel.unsafe().ch())) {
                       admit(channel);
                     } else {
                       turnAway(

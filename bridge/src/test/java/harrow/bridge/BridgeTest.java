@@ -136,7 +136,7 @@ class BridgeTest {
             new LocalTopics(List.of()),
             new StatePlace(path.resolveSibling("state"), false),
             Optional.empty(),
-            (_, _) -> true);
+            _ -> true);
     var starting =
         new FutureTask<>(() -> {
           Bridge bridge = Bridge.open(settings, _ -> {});

@@ -3,8 +3,7 @@ package harrow.cli.front;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.net.SocketAddress;
+import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -71,10 +70,10 @@ public final class LocalUsers {
     }
   }
 
-  /** Takes the server's end of the connection, and the client's. In doubt, the answer is no. */
-  public boolean admit(SocketAddress server, SocketAddress client) {
+  /** Takes each connection as it is accepted. In doubt, the answer is no. */
+  public boolean admit(SocketChannel served) {
     try {
-      OptionalInt user = owners.of((InetSocketAddress) client, (InetSocketAddress) server);
+      OptionalInt user = owners.of(served);
       return user.isPresent() && mayOpenSocket(user.getAsInt());
     } catch (IOException unknown) {
       return false;

@@ -3,18 +3,20 @@ package harrow.cli.front;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
+import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
-import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -23,9 +25,12 @@ import java.util.stream.Stream;
  * Finds the user at the client's end of each connection that a server accepts on this machine, in
  * the tables of proc_net(5).
  *
- * <p>A reading walks all of the kernel's connections, so in a burst one serves all that are
- * waiting. What it shows of a connection is used once, and never if those ends have been judged
- * before: the next connection between them may be another user's.
+ * <p>The tables name a connection only by its ends, and a later one may have the same. So a client's
+ * row counts only if it was read while the server's own socket stood: after that was made, and
+ * before it is found unbroken.
+ *
+ * <p>A reading walks all of the kernel's connections, so in a burst one serves all that are waiting.
+ * For that, every connection must be asked about once, in the order in which they are accepted.
  */
 final class TcpOwners {
   private static final Path V4 = Path.of("/proc/net/tcp");
@@ -34,6 +39,7 @@ final class TcpOwners {
   private static final int USER_COLUMN = 7;
   private static final int INODE_COLUMN = 9;
   private static final String ESTABLISHED = "01";
+  private static final String SYN_SENT = "02";
   private static final String CLOSE_WAIT = "08";
 
   /** An IPv6 socket may have an IPv4 connection, so all addresses are spelt as IPv6. */
@@ -42,11 +48,10 @@ final class TcpOwners {
   /** A table that changes while it is read can skip a row. */
   private static final int READINGS = 3;
 
+  private static final int ALL = Integer.MAX_VALUE;
+
   /** A connection that comes this soon after the last was judged is taken for part of a burst. */
   private static final long BURST_NS = Duration.ofMillis(20).toNanos();
-
-  /** Beyond this many, a whole reading shows which of them can be forgotten. */
-  private static final int MAX_JUDGED = 4096;
 
   private record Ends(String own, String other) {
     Ends reversed() {
@@ -55,9 +60,13 @@ final class TcpOwners {
   }
 
   /** A socket that has been closed has no inode and is listed as root's, so it gets no user. */
-  private record Row(Ends ends, String state, OptionalInt user) {}
+  private record Row(Ends ends, String state, OptionalInt user) {
+    /** One that is still dialling is not yet the other end of anything. */
+    boolean isHeld() {
+      return user.isPresent() && !state.equals(SYN_SENT);
+    }
+  }
 
-  private final Set<Ends> judged = new HashSet<>();
   private final Map<Ends, OptionalInt> waiting = new HashMap<>();
   private long judgedNs;
   private int readings;
@@ -68,20 +77,39 @@ final class TcpOwners {
     judgedNs = clockNs.getAsLong() - BURST_NS;
   }
 
-  /** Empty if no process has the client's end open any more. */
-  synchronized OptionalInt of(InetSocketAddress client, InetSocketAddress server)
-      throws IOException {
-    Ends ends = new Ends(spell(client), spell(server));
+  /** Empty if no process has the client's end open any more. The socket must not be blocking. */
+  synchronized OptionalInt of(SocketChannel served) throws IOException {
+    if (clockNs.getAsLong() - judgedNs >= BURST_NS) {
+      waiting.clear();
+    }
     try {
-      if (clockNs.getAsLong() - judgedNs >= BURST_NS && judged.size() < MAX_JUDGED) {
-        waiting.clear();
-      } else if (!waiting.containsKey(ends)) {
+      Ends ends = new Ends(spell(served.getRemoteAddress()), spell(served.getLocalAddress()));
+      // It goes whatever the answer is, since the next between these ends may be another user's.
+      OptionalInt noted = waiting.remove(ends);
+      if (isBroken(served)) {
+        return OptionalInt.empty();
+      }
+      if (noted != null) {
+        return noted;
+      }
+      if (waiting.isEmpty() && clockNs.getAsLong() - judgedNs < BURST_NS) {
         noteWaiting(ends.other);
       }
-      return waiting.remove(ends) instanceof OptionalInt user ? user : find(ends);
+      OptionalInt user = find(ends);
+      return isBroken(served) ? OptionalInt.empty() : user;
     } finally {
-      judged.add(ends);
       judgedNs = clockNs.getAsLong();
+    }
+  }
+
+  /**
+   * What a client sent before it reset the connection can still be read, so reading would not tell.
+   * A socket that is connected is selected for connecting only if it has failed or hung up.
+   */
+  private static boolean isBroken(SocketChannel served) throws IOException {
+    try (Selector selector = Selector.open()) {
+      served.register(selector, SelectionKey.OP_CONNECT);
+      return selector.selectNow() > 0;
     }
   }
 
@@ -92,7 +120,7 @@ final class TcpOwners {
 
   private OptionalInt find(Ends ends) throws IOException {
     for (int reading = 0; reading < READINGS; reading++) {
-      List<Row> found = read(ends.own, row -> row.ends.equals(ends) && row.user.isPresent(), 1);
+      List<Row> found = read(ends.own, row -> row.ends.equals(ends) && row.isHeld(), 1);
       if (!found.isEmpty()) {
         return found.getFirst().user;
       }
@@ -100,20 +128,23 @@ final class TcpOwners {
     return OptionalInt.empty();
   }
 
+  /** A reading is no snapshot, so the clients are read only after the sockets that wait for them. */
   private void noteWaiting(String server) throws IOException {
-    Map<Ends, Row> rows = new HashMap<>();
-    for (Row row : read(server, _ -> true, Integer.MAX_VALUE)) {
-      rows.merge(row.ends, row, (one, other) -> one.user.isPresent() ? one : other);
+    Map<Ends, String> queued = new HashMap<>();
+    // The server's end has no user until it has been accepted.
+    for (Row row : read(server, it -> it.ends.own.equals(server) && it.user.isEmpty(), ALL)) {
+      if (row.state.equals(ESTABLISHED) || row.state.equals(CLOSE_WAIT)) {
+        queued.put(row.ends.reversed(), row.state);
+      }
     }
-    judged.removeIf(ends -> !rows.containsKey(ends.reversed()));
-    waiting.clear();
-    for (Row client : rows.values()) {
-      if (client.ends.other.equals(server)
-          && !judged.contains(client.ends)
-          && rows.get(client.ends.reversed()) instanceof Row served
-          && (served.state.equals(CLOSE_WAIT)
-              || (served.state.equals(ESTABLISHED) && client.user.isPresent()))) {
+    if (queued.isEmpty()) {
+      return;
+    }
+    for (Row client : read(server, it -> queued.containsKey(it.ends), ALL)) {
+      if (client.isHeld()) {
         waiting.put(client.ends, client.user);
+      } else if (CLOSE_WAIT.equals(queued.get(client.ends))) {
+        waiting.putIfAbsent(client.ends, OptionalInt.empty());
       }
     }
   }
@@ -150,7 +181,8 @@ final class TcpOwners {
             : OptionalInt.of(Integer.parseUnsignedInt(columns.get(USER_COLUMN))));
   }
 
-  private static String spell(InetSocketAddress end) {
+  private static String spell(SocketAddress address) {
+    InetSocketAddress end = (InetSocketAddress) address;
     int width = 16;
     byte[] ip = end.getAddress().getAddress();
     ByteBuffer words = ByteBuffer.allocate(width).order(ByteOrder.nativeOrder());

@@ -166,7 +166,7 @@ public final class MqttCommand implements Callable<Integer> {
                     UsualState.in(UsualState.home(), address.getPort(), node.places()), false)
                 : new StatePlace(state, true),
             Optional.ofNullable(keep),
-            (server, client) -> anyUser || users.admit(server, client));
+            served -> anyUser || users.admit(served));
     return Bridge.open(settings, log::println);
   }
 

@@ -94,7 +94,7 @@ public final class WebCommand implements Callable<Integer> {
               address,
               tls.map(given -> given::handler),
               page,
-              (local, remote) -> tls.isPresent() || users.admit(local, remote));
+              served -> tls.isPresent() || users.admit(served));
       String url = PageAddress.of(address.getAddress(), port, tls.isPresent());
       if (tls.isPresent()) {
         PageAddress.save(state, url);

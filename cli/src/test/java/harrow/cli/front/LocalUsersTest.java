@@ -29,10 +29,11 @@ class LocalUsersTest {
     try (var port = ServerSocketChannel.open().bind(new InetSocketAddress("127.0.0.1", 0))) {
       client.connect(port.getLocalAddress());
       try (SocketChannel served = port.accept()) {
+        served.configureBlocking(false);
         try (client) {
-          assertThat(users.admit(served.getLocalAddress(), served.getRemoteAddress())).isTrue();
+          assertThat(users.admit(served)).isTrue();
         }
-        assertThat(users.admit(served.getLocalAddress(), served.getRemoteAddress())).isFalse();
+        assertThat(users.admit(served)).isFalse();
       }
     }
   }
@@ -44,7 +45,8 @@ class LocalUsersTest {
     try (var port = ServerSocketChannel.open().bind(new InetSocketAddress("127.0.0.1", 0))) {
       SocketChannel.open(port.getLocalAddress()).close();
       try (SocketChannel served = port.accept()) {
-        assertThat(users.admit(served.getLocalAddress(), served.getRemoteAddress()))
+        served.configureBlocking(false);
+        assertThat(users.admit(served))
             .as("a client that closed before it was accepted")
             .isFalse();
       }

@@ -8,6 +8,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.AbstractNioChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpRequestDecoder;
@@ -18,12 +19,12 @@ import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.net.SocketAddress;
+import java.nio.channels.SocketChannel;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -62,26 +63,26 @@ public final class Server implements AutoCloseable {
   public int listen(
       InetSocketAddress address, Optional<Function<Channel, SslHandler>> tls, Site site)
       throws IOException {
-    return listen(address, tls, site, (_, _) -> true);
+    return listen(address, tls, site, _ -> true);
   }
 
-  /** The same for only those connections that are welcome, by their local and remote addresses. */
+  /** The same for only those connections that are welcome. */
   public int listen(
       InetSocketAddress address,
       Optional<Function<Channel, SslHandler>> tls,
       Site site,
-      BiPredicate<SocketAddress, SocketAddress> welcome)
+      Predicate<SocketChannel> welcome)
       throws IOException {
     ChannelFuture bound =
         new ServerBootstrap()
             .group(loop)
             .channel(NioServerSocketChannel.class)
             .childHandler(
-                new ChannelInitializer<>() {
+                new ChannelInitializer<AbstractNioChannel>() {
                   @Override
-                  protected void initChannel(Channel channel) {
+                  protected void initChannel(AbstractNioChannel channel) {
                     tls.ifPresent(handler -> channel.pipeline().addLast(handler.apply(channel)));
-                    boolean known = welcome.test(channel.localAddress(), channel.remoteAddress());
+                    boolean known = welcome.test((SocketChannel) channel.unsafe().ch());
                     admit(channel, new Visit(known ? site : FOR_STRANGERS, tls.isPresent(), log));
                   }
                 })
