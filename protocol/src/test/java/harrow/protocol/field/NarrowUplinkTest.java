@@ -180,6 +180,8 @@ class NarrowUplinkTest {
       }
     }
 
+    // B1630 explains one fade in a hundred, and so few draws are run that its rate judges nothing.
+    assertThat(members.getFirst().viewsInstalled - views).as("views for sixty fades").isLessThan(5);
     assertThat(members.getFirst().viewsInstalled).isEqualTo(views);
   }
 
