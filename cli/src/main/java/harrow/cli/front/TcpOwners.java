@@ -25,12 +25,13 @@ import java.util.stream.Stream;
  * Finds the user at the client's end of each connection that a server accepts on this machine, in
  * the tables of proc_net(5).
  *
- * <p>The tables name a connection only by its ends, and a later one may have the same. So a client's
- * row counts only if it was read while the server's own socket stood: after that was made, and
- * before it is found unbroken.
+ * <p>The tables name a connection only by its ends, and a later one may have the same. So a
+ * client's row counts only if it was read while the server's own socket stood: after that was made,
+ * and before it is found unbroken.
  *
- * <p>A reading walks all of the kernel's connections, so in a burst one serves all that are waiting.
- * For that, every connection must be asked about once, in the order in which they are accepted.
+ * <p>A reading walks all of the kernel's connections, so in a burst one serves all that are
+ * waiting. For that, every connection must be asked about once, in the order in which they are
+ * accepted.
  */
 final class TcpOwners {
   private static final Path V4 = Path.of("/proc/net/tcp");
@@ -128,7 +129,9 @@ final class TcpOwners {
     return OptionalInt.empty();
   }
 
-  /** A reading is no snapshot, so the clients are read only after the sockets that wait for them. */
+  /**
+   * A reading is no snapshot, so the clients are read only after the sockets that wait for them.
+   */
   private void noteWaiting(String server) throws IOException {
     Map<Ends, String> queued = new HashMap<>();
     // The server's end has no user until it has been accepted.

@@ -46,9 +46,7 @@ class LocalUsersTest {
       SocketChannel.open(port.getLocalAddress()).close();
       try (SocketChannel served = port.accept()) {
         served.configureBlocking(false);
-        assertThat(users.admit(served))
-            .as("a client that closed before it was accepted")
-            .isFalse();
+        assertThat(users.admit(served)).as("a client that closed before it was accepted").isFalse();
       }
     }
   }
