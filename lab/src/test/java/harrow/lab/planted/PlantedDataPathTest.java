@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 
 /** The checker sees mistakes in a link's recovery from loss, and in the receipts. */
 class PlantedDataPathTest {
-  private static final String SCENARIO =
+  private static final String CALM =
       """
       name = "lossy"
       seed = 1
@@ -24,20 +24,24 @@ class PlantedDataPathTest {
       link = [{between = ["*", "*"], rtt_ms = 100, loss_percent = 1}]
       group = [{name = "g", size = 9, from = "*"}]
       traffic = [{groups = "g", per_s = 200, bytes = 200}]
-      event = [{at_s = 6, do = "isolate", sites = "s-1", for_s = 3}]
       """;
+  private static final String SPLIT =
+      CALM + "event = [{at_s = 6, do = \"isolate\", sites = \"s-1\", for_s = 3}]";
 
   @Test
   void nothingIsFoundWithoutAFault() {
-    Report report = run();
+    Report report = run(SPLIT);
 
     assertThat(report.detail().violations()).isEmpty();
     assertThat(report.passed()).isTrue();
   }
 
+  /** A change of view sends again all that was lost, so a split would hide this fault. */
   @Test
   void aLinkThatRepairsNoMessagesIsCaught() {
-    Report report = run(Fault.LOST_MESSAGES_COUNT_AS_ARRIVED);
+    assertThat(run(CALM).passed()).isTrue();
+
+    Report report = run(CALM, Fault.LOST_MESSAGES_COUNT_AS_ARRIVED);
 
     assertThat(report.messages().missed()).isPositive();
     assertThat(report.violations().get(Promise.NODE_FAILURE.key())).isZero();
@@ -45,22 +49,22 @@ class PlantedDataPathTest {
 
   @Test
   void anOutcomeWithoutItsProofIsCaught() {
-    Report report = run(Fault.ORDERED_COUNTS_AS_PROVED);
+    Report report = run(SPLIT, Fault.ORDERED_COUNTS_AS_PROVED);
 
     assertThat(report.violations().get(Promise.STABLE_IS_SAVED.key())).isPositive();
   }
 
   @Test
   void aFalseSumOfTagsIsCaught() {
-    Report report = run(Fault.SUMS_LEAVE_OUT_THE_CHILDREN);
+    Report report = run(SPLIT, Fault.SUMS_LEAVE_OUT_THE_CHILDREN);
 
     assertThat(report.messages().missed()).isPositive();
     assertThat(report.violations().get(Promise.STABLE_IS_SAVED.key())).isZero();
     assertThat(report.violations().get(Promise.NODE_FAILURE.key())).isZero();
   }
 
-  private static Report run(Edit... edits) {
-    Recording run = Variant.runUntapped(List.of(edits), Plan.of(ScenarioParser.parse(SCENARIO), 1));
+  private static Report run(String scenario, Edit... edits) {
+    Recording run = Variant.runUntapped(List.of(edits), Plan.of(ScenarioParser.parse(scenario), 1));
     Measurements none = new Measurements("sim", List.of(), List.of(), List.of(), List.of());
     return Verdict.of(run, new Checker(run).judgeAll(), none).report();
   }
