@@ -124,6 +124,8 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [What a wake-up, a packet and a start cost](node-cost.md)
 - [What a packet costs on the machines of the large runs](price-of-a-packet.md)
 - [What the lab takes from a one-core machine](lab-cost.md)
+- [What a delivery costs](delivery-cost.md)
+- [The quarter storm, on machines](quarter-runs.md)
 
 ### The lab and the tests
 
