@@ -122,6 +122,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [Native cryptography](native-crypto.md)
 - [Where a node's processor time goes](processor-time.md)
 - [What a wake-up, a packet and a start cost](node-cost.md)
+- [What a change of view costs a member](view-cost.md)
 - [What a packet costs on the machines of the large runs](price-of-a-packet.md)
 - [What the lab takes from a one-core machine](lab-cost.md)
 - [What a delivery costs](delivery-cost.md)
