@@ -147,7 +147,7 @@ class LimitTest {
     assertThat(limit.rate()).isEqualTo(50_000);
   }
 
-  /** B1700: the uplinks are wide, but one member's processor is slow. */
+  /** The uplinks are wide, but one member's processor is slow. */
   @Test
   void whatWasPresumedOfAnAmplePathDoesNotOutlastALateEntry() {
     limit.setPath(AMPLE);

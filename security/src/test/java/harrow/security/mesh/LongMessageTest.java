@@ -72,6 +72,36 @@ class LongMessageTest {
   }
 
   @Test
+  void unlessItMayStillGoOutAndIsThenDeliveredWholeAndOnce() {
+    List<Host> hosts = new ArrayList<>(mesh.group("ana", "bo", "cy"));
+    Host sender = hosts.get(1);
+    long first = sender.internals().view(GROUP).id();
+    new Implant(hosts.getFirst())
+        .rewrite(
+            Submit.class,
+            submit ->
+                Fields.with(
+                    submit,
+                    "entries",
+                    submit.entries().stream()
+                        .filter(entry -> submit.view() != first || entry.counter() < 3)
+                        .toList()));
+    byte[] sent = send(sender, Priority.NORMAL, 20_000);
+    mesh.runFor(SECOND);
+    assertThat(sender.results()).isEmpty();
+
+    hosts.removeLast().leave(GROUP);
+    mesh.runFor(2 * SECOND);
+
+    assertThat(sender.results()).hasExactlyElementsOfTypes(Result.Stable.class);
+    for (Host host : hosts) {
+      assertThat(host.all(Event.Message.class))
+          .map(message -> message.payload().bytes())
+          .containsExactly(sent);
+    }
+  }
+
+  @Test
   void oneThatLacksAPieceIsNotDelivered() {
     List<Host> hosts = mesh.group("ana", "bo");
     new Implant(hosts.getLast())
