@@ -1,10 +1,9 @@
 package harrow.node.version;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
+import harrow.crypto.Resources;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
 
 /** What tells this build from others. See journal/build-versions.md. */
@@ -15,8 +14,8 @@ public final class Build {
   private Build() {}
 
   private static String read() {
-    try (InputStream in = requireNonNull(Build.class.getResourceAsStream("version.txt"))) {
-      return new String(in.readAllBytes(), UTF_8).strip();
+    try {
+      return new String(Resources.read(Build.class, "version.txt").orElseThrow(), UTF_8).strip();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
