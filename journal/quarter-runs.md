@@ -3,6 +3,33 @@
 **The questions.** The simulator prices a packet by guess, and runs no compiled node. So 260 one-core machines, the fewest that `storm-quarter` takes, are asked two things.
 What does the native node gain by itself? And do forwarders that are placed by measured capacity, on one clock, end the collapse there as they do in the simulator?
 
+## The runs
+
+All are under seed 6128, once each. The last four ran in turn on one set of machines, and the first on another set on another day. Each column adds to the one before, but the last has no segmentation offload.
+
+| | `07192c7e` | [native](results/quarter/native.json), with the cheaper lab and installs | [forwarders and the clock](results/quarter/forwarders.json) | [`-Dharrow.gso=true`](results/quarter/segments.json) | [the wider windows](../docs/reports/storm-quarter.json), and less inlining |
+| --- | --- | --- | --- | --- | --- |
+| wait p50, ms | 1,410 | 891 | 616 | 614 | 616 |
+| wait p99, ms | 66,970 | 7,162 | 4,106 | 4,282 | 4,358 |
+| longest wait, s | never | 37 | 18 | 25 | 32 |
+| calm wait p99, ms | 72,038 | 2,242 | 1,526 | 2,038 | 1,558 |
+| missed | 6,258 | 0 | 0 | 0 | 0 |
+| broken promises | 5,412 | 1 split, 3 ms late | 2 heals, up to 0.6 s late | 0 | 0 |
+| sent again | 283,729 | 25,199 | 16,345 | 16,337 | 14,589 |
+| views prepared | 0.5% | 2% | 53% | 53% | 53% |
+| machines busy, % | 73 | 60 | 54 | 54 | 54 |
+| of which nodes; lab; the tunnel's program | 30; 12 | 24; 9; 13 | 23; 9; 12 | 23; 10; 11 | 23; 9; 12 |
+| packets a second for a node | 337 | 381 | 362 | 304 calls | 355 |
+
+**The answers.** The collapse ended with the second column, before any forwarder had moved. We had expected only a fifth more room from it. Its three changes were not run apart.
+Forwarders and the clock then took two fifths off the p99, and six points off the machines. They saved only 5% of the packets, where the model promised a third. Our guess is that most machines never reach the slow clock.
+Offload gained nothing, although [the C loop](price-of-a-packet.md) promised much. It joined only one packet in six to another. The wider windows gained nothing here either, against threefold in their own simulated case.
+
+**Keeping every promise is still partly luck.** The slowest heal took 8.0, 8.2 and 10.6 s in the last three runs, always when a valley restarted on empty disks.
+
+**What is left of the 2 s.** Every fault holds its groups' sends for 2 to 4 s, of which the median split is 1.6 s. The longest waits come in the run of crashes.
+There a group of 250 had eight views in 30 s, and named the processors of two nodes at headquarters as its bottleneck. We have not shown that the longest waits were in that group.
+
 ## What the logs show of the run with forwarders
 
 These are observations from one run's logs, which list only views and bottlenecks. No cause was confirmed.

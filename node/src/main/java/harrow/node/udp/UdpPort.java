@@ -35,6 +35,7 @@ public final class UdpPort implements Closeable {
    * Segmentation offload sends a flood with under a third of the system calls. It is off, because a
    * capture or a filter on this machine then sees packets longer than any datagram of Harrow's.
    * Turn it on for floods on a local network that has no such filter. See journal/event-engine.md.
+   * It gained nothing for forwarders in the field (journal/quarter-runs.md).
    */
   private static final boolean SEGMENTS = Boolean.getBoolean("harrow.gso");
 
