@@ -120,7 +120,8 @@ public final class Vetter implements Service, Vetting {
       return true;
     }
     boolean isOverdue = station.agenda.due(link.answerDueUs(sinceUs, Promised.LONGEST_RTT_US));
-    if (isOverdue) {
+    // On a full uplink the answer is more likely in a queue, which a dial would only lengthen.
+    if (isOverdue && !link.isCongested() && !link.isPeerLimited()) {
       links.redial(peer);
     }
     return isOverdue;
