@@ -100,6 +100,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [How long a tick is](tick.md)
 - [An engine driven by events, and what a node costs](event-engine.md)
 - [Leaves rest, parents do not](leaves-rest.md)
+- [One level of load, and one clock](one-clock.md)
 - [Congestion that was not there](false-congestion.md)
 - [What gave way under load](sender-window.md)
 - [Far more than the machine can carry](overload.md)

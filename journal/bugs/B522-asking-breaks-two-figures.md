@@ -26,3 +26,5 @@ With both, none of 1,600 took over 9.5 s, and the mean broke its bar in 7 draws 
 So the bar leaves 0.2 s, and no asking fits in that. Sparing a node that has kept in touch with its own side is [B140](B140-forgotten-revocation.md) again, since that side may not have heard either. The fragments would have to find each other 1.4 s sooner.
 
 **Test.** `QuarantineTest`. `TakeoverTest.evenOnLongPathsIfTheFirstLeavesPolitely` is listed in `security`'s `open-bugs.txt`, and the bar of `merge-storm` is expected to break. A looser one beside it still holds.
+
+**Its price on thin links.** The second dial also went out when the answer was only in a queue. In 24 draws of `narrow-radio`, 7 then had over six needless views, and the mean slowest heal was 18.8 s. It is no longer sent on a congested link, which gives 1 and 14.5 s.
