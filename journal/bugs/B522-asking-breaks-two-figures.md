@@ -27,4 +27,5 @@ So the bar leaves 0.2 s, and no asking fits in that. Sparing a node that has kep
 
 **Test.** `QuarantineTest`. `TakeoverTest.evenOnLongPathsIfTheFirstLeavesPolitely` is listed in `security`'s `open-bugs.txt`, and the bar of `merge-storm` is expected to break. A looser one beside it still holds.
 
-**Its price on thin links.** The second dial also went out when the answer was only in a queue. In 24 draws of `narrow-radio`, 7 then had over six needless views, and the mean slowest heal was 18.8 s. It is no longer sent on a congested link, which gives 1 and 14.5 s.
+**Its price on thin links.** The second dial also went out when the answer was only in a queue. All 212 of them in six draws of `narrow-radio` were on congested links, where it is now no longer sent. Runs with over six needless views fell from 6 to 1 of the first 24 draws, but the next 24 still had 7.
+So the gain is not proved. At `07deb2b6` the rate was 4 of 34, against none of 124 at `4fefa38b`: that tail is older, and the trial can pass by luck.
