@@ -42,6 +42,11 @@ In the last run no window held anything for long, and the rest of the wait is vi
 *Cost:* with the clock and the placing, `hot-valley`'s p99 was 2.7 and 1.9 s on two seeds, against 2.2 and 1.8 without these changes, and its slowest splits were 0.3 to 0.5 s longer.
 Sends hardly ever waited for the limit in the new runs, so that may be luck. Two seeds cannot say.
 
+## Six real nodes, one with 2% of a core
+
+This is the load of [B545](bugs/B545-starved-root.md), with 52,500 messages. With the batching clock, the placing and these changes, five runs of five on the native program missed none, and their longest waits were 6 to 20 s. One on the JVM missed none either.
+With early forms of these changes alone, three runs of four on the JVM missed over 6,000, and one run without them missed none. The machine was full, and the slow node was short of processor time under any window. So the cure is probably not the windows'.
+
 ## Tried, and not kept
 
 The ceiling that a sender takes when a view ends with much unnumbered looked like a second collapse. It was not reached in *churn*, and on a thin uplink it still earns its place.
