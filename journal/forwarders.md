@@ -50,7 +50,7 @@ We then counted a badly starved node as 120% busy, and let a starved child move 
 ## Left open
 
 - A member that comes from a narrow tree, or one with loads, keeps that shape under a new parent that has nothing to tell. It costs only time.
-- In a test that starves a forwarder whose machine seems only 60% busy, two leaves stay with it. Shedding moved them. Why has not been traced.
+- A forwarder that is starved keeps its children for about 7 s, since its own thread's load is averaged. Shedding's test allowed 5 s.
 - A grade rests on the readings before a member's first answer, which may be 10% out.
 
 ## What we learned

@@ -47,8 +47,9 @@ class BalancerTest {
     }
   }
 
-  @Test
-  void aForwarderThatIsFullIsLeftByAllItsChildren() {
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void aForwarderThatIsFullOrStarvedIsLeftByAllItsChildren(boolean starved) {
     root.work(60, 25 * SECOND);
     camp.chat(10 * SECOND);
     Camp.Node parent =
@@ -57,10 +58,16 @@ class BalancerTest {
             .findFirst()
             .orElseThrow();
 
-    parent.work(100, 15 * SECOND);
+    int views = root.views;
+    if (starved) {
+      parent.crawl(SECOND / 5);
+    } else {
+      parent.work(100, 15 * SECOND);
+    }
     camp.chat(15 * SECOND);
 
     assertThat(parent.children()).isEmpty();
+    assertThat(root.views).isEqualTo(views);
   }
 
   /** Each child adds nine points to its parent's load, and one forwarder has other work too. */
@@ -153,6 +160,29 @@ class BalancerTest {
     surge(sites, 8);
 
     assertThat(top.children()).hasSize(kept);
+  }
+
+  /** A full processor delays packets as a full uplink does, and a site remembers that for long. */
+  @ParameterizedTest
+  @CsvSource({"1000000, 1", "50000, 3"})
+  void afterCongestionAFullRootKeepsOneFarChildOrOnAThinUplinkAll(double rate, int kept) {
+    Camp sites = new Camp(4, 12, _ -> new UplinkRate(rate, UplinkRate.Source.DECLARED));
+    sites.formOnLocalNetwork();
+    Camp.Node top = sites.nodes.getFirst();
+    long nowUs = sites.network.nowUs();
+    top.internals().links().budget().controller.adopt(nowUs, rate, nowUs);
+    top.work(100, 15 * SECOND);
+    sites.chat(15 * SECOND);
+
+    assertThat(top.children()).filteredOn(child -> sites.nodes.indexOf(child) >= 12).hasSize(kept);
+  }
+
+  @Test
+  void aSurgeNarrowsTheTreeWithinASecond() {
+    root.overload(SECOND);
+    surge(camp, 1);
+
+    assertThat(root.children()).hasSizeLessThanOrEqualTo(4);
   }
 
   /** Each member sends a hundred messages a second. */

@@ -26,6 +26,7 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Real engines in labelled sites, whose tree is read from the frames that they receive. */
@@ -115,6 +116,10 @@ final class Camp {
     /** How many frames about load it has received. */
     int loadFrames;
 
+    private final List<LongConsumer> unread = new ArrayList<>();
+    private long awayUs;
+    private long backUs;
+
     int views;
     int viewSize;
     boolean foundGroupFull;
@@ -149,6 +154,35 @@ final class Camp {
       for (long afterUs = 0; afterUs < forUs; afterUs += MS) {
         network.at(network.nowUs() + afterUs, internals().station().agenda::onOverrun);
       }
+    }
+
+    /** From now on it gets its processor only so often, and its datagrams wait until then. */
+    void crawl(long everyUs) {
+      awayUs = everyUs;
+    }
+
+    @Override
+    public void receive(long nowUs, Address from, byte[] datagram) {
+      if (awayUs == 0) {
+        super.receive(nowUs, from, datagram);
+      } else {
+        unread.add(atUs -> super.receive(atUs, from, datagram));
+      }
+    }
+
+    @Override
+    public long advance(long nowUs) {
+      if (awayUs == 0) {
+        return super.advance(nowUs);
+      }
+      if (nowUs >= backUs) {
+        backUs = nowUs + awayUs;
+        engine().heldUp(nowUs, awayUs);
+        unread.forEach(input -> input.accept(nowUs));
+        unread.clear();
+        super.advance(nowUs);
+      }
+      return backUs;
     }
 
     void work(long percent, long forUs) {
