@@ -1,5 +1,6 @@
-# B1631: a starved forwarder keeps some children
+# B1631: a starved forwarder seemed to keep some children
 
-**Open.** It came with [forwarders](../forwarders.md): shedding moved every child off a starved parent. In `StarvedForwarderTest` the parent's machine reads 60% busy, and two leaves stay with it. At 100% they all go.
+**The test was wrong.** It made a forwarder seem starved by reporting overruns, and two leaves stayed with it. But an overrun holds only until the load is next measured, and that node measured itself as 60% busy, with short cycles. Its level was idle at every second, so it rightly told its site 56%.
 
-The cause has not been traced. A node that is badly starved is meant to tell its groups that it is 100% busy, so its level may be lower at the moments when `Occupancy` samples it.
+**Test.** `BalancerTest.aForwarderThatIsFullOrStarvedIsLeftByAllItsChildren` now lets the forwarder run only every 200 ms. It says that it is overrun, and all its children leave, with no view.
+That takes about 7 s, since its load is averaged. The test of shedding allowed 5 s.
