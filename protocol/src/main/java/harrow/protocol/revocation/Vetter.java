@@ -14,9 +14,11 @@ import harrow.protocol.station.Promised;
 import harrow.protocol.station.Station;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -72,6 +74,7 @@ public final class Vetter implements Service, Vetting {
   private final ArrayDeque<Round> rounds = new ArrayDeque<>();
 
   private long roundUs = LONG_AGO;
+  private final Set<Address> askedInRound = new HashSet<>();
 
   /** The node has what every peer knew that could be reached at that time. */
   private long informedUs = LONG_AGO;
@@ -248,7 +251,13 @@ public final class Vetter implements Service, Vetting {
     long nextUs = roundUs + LAG_US;
     if (station.agenda.due(
         roundUs < countsFromUs ? Math.clamp(countsFromUs, roundUs + SHARED_US, nextUs) : nextUs)) {
-      ask(unheard);
+      beginRound(unheard);
+    }
+    // A far peer that has answered makes room for the next, which need not wait for another round.
+    for (Address peer : unheard) {
+      if (askedInRound.add(peer)) {
+        ask(peer);
+      }
     }
     // Only the first round that counts for a device costs repeats.
     rounds.stream()
@@ -368,7 +377,7 @@ public final class Vetter implements Service, Vetting {
         && !(links.at(peer) instanceof Link link && (link.isLively() || link.isRevoked()));
   }
 
-  private void ask(List<Address> unheard) {
+  private void beginRound(List<Address> unheard) {
     long nowUs = station.nowUs();
     long knockUs = station.effects.localNetworks().isEmpty() ? 0 : LOCAL_US;
     roundUs = nowUs;
@@ -383,18 +392,19 @@ public final class Vetter implements Service, Vetting {
       station.briefedUs = nowUs;
     }
     knock.run();
-    List<Address> named = given.get();
-    for (Address peer : unheard) {
-      if (named.contains(peer)) {
-        links.guess(peer);
-        if (mayNeedTcp(peer)) {
-          links.dialOverTcp(peer);
-        }
-      } else if (links.at(peer) instanceof Link link) {
-        link.probeAtLeisure();
-      } else if (station.isOnLocalNetwork(peer) || links.budget().hasSpare()) {
-        links.guess(peer);
+    askedInRound.clear();
+  }
+
+  private void ask(Address peer) {
+    if (given.get().contains(peer)) {
+      links.guess(peer);
+      if (mayNeedTcp(peer)) {
+        links.dialOverTcp(peer);
       }
+    } else if (links.at(peer) instanceof Link link) {
+      link.probeAtLeisure();
+    } else if (station.isOnLocalNetwork(peer) || links.budget().hasSpare()) {
+      links.guess(peer);
     }
   }
 

@@ -120,6 +120,27 @@ class AskBeforeTrustTest {
     field.awaitView(Promised.HEAL_US, List.of(ana, dan, cho));
   }
 
+  /** It asks three far ones at a time, and a round of questions lasts two fades. */
+  @Test
+  void aNodeWhosePeersAllAnswerDoesNotWaitForASecondRound() {
+    field.farUs = 5 * MS;
+    List<Machine> others = field.group(10, 1);
+    // A node that has been quite alone must wait in any case, for its local network.
+    List<Machine> away = List.of(field.add("cho", "hill"), field.add("dan", "hill"));
+    for (Machine each : away) {
+      each.disk = new Memory(others.stream().map(Machine::address).toList(), List.of());
+      each.start().join(GROUP);
+    }
+    List<Machine> all = Stream.concat(others.stream(), away.stream()).toList();
+    field.awaitView(Promised.HEAL_US, all);
+    field.run(20 * SECOND);
+    field.cut((one, other) -> away.contains(one) && others.contains(other));
+    field.run(Promised.SPLIT_US);
+
+    field.heal();
+    field.awaitView(2 * Promised.FADE_US, all);
+  }
+
   @Test
   void aNodeWhoseOtherPeersAreOffStillTakesAnHonestOneInTime() {
     Machine cho = field.add("cho", "hill");
