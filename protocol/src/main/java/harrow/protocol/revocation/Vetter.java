@@ -255,7 +255,7 @@ public final class Vetter implements Service, Vetting {
     }
     // A far peer that has answered makes room for the next, which need not wait for another round.
     for (Address peer : unheard) {
-      if (askedInRound.add(peer)) {
+      if (isWorthAskingEarly(peer) && askedInRound.add(peer)) {
         ask(peer);
       }
     }
@@ -393,6 +393,13 @@ public final class Vetter implements Service, Vetting {
     }
     knock.run();
     askedInRound.clear();
+    askedInRound.addAll(unheard);
+    unheard.forEach(this::ask);
+  }
+
+  /** A probe and a digest take two round trips, so on a slow path a round is no longer. */
+  private boolean isWorthAskingEarly(Address peer) {
+    return 2 * roundTripUs(peer) < LAG_US && !links.budget().isNarrow();
   }
 
   private void ask(Address peer) {
