@@ -41,5 +41,5 @@ The first guess was the coordinator's longest gathering, which is 1.2 s. It was 
 The head was [vetting](asking-before-trusting.md) its new parent (R7). `Vetter` asks three of the far peers that it remembers. When they answer, the next three take their places, but those are not asked until the next round, a second later.
 
 Asking them at once took the median heal of two sites of ten, at 80 ms, from 1,763 to 853 ms and from 1,466 to 638. On nine networks of the survey the median heal was sooner in eight, and later in one (1.8 to 3.5 s).
-The wait's p99 was worse in eight, by under 1% to 12%, and most on slow links. A second version therefore asks early only on a quick path and a wide uplink. It passed all 89 regression trials, and has not been through the survey. Neither is merged.
+The wait's p99 was worse in eight, by under 1% to 12%, and most on slow links. A second version therefore asks early only on a quick path and a wide uplink. It passed all 89 regression trials, and has not been through the survey. The second is merged, since `merge-storm` had gone over its ceiling: its slowest heal in two draws was 9.7 and 8.5 s before, and 7.9 s in the mean with the first version. The first also failed `narrow-radio`.
 A node that has been quite alone still waits 1.25 s for its local network, as R7 demands.

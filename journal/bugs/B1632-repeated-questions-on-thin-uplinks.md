@@ -13,3 +13,6 @@
 
 So the harm comes with hailing peers that have a session, and spacing the hails does not remove it. Neither cure above was kept: both ask fewer than six times, so a few lost packets could again let a revoked device in.
 A guess, not checked, is that a hail leaves a dial behind, which goes on to a handshake.
+
+The repeats also slow `merge-storm`. In two draws its slowest heal was 9.1 s in the mean, 9.0 with the shorter wait for a peer that is answering, and 6.8 without the repeats.
+Both trials are near their limits, so a change that only redraws their luck can fail them.
