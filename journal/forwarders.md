@@ -47,6 +47,11 @@ We then counted a badly starved node as 120% busy, and let a starved child move 
 
 `busy-root` had a wait p99 of 0.61 and 0.73 s, against 0.52 to 0.65 with shedding. `hot-300` had 7.3 s while its tree narrowed a second after the surge began, and 5.7 and 5.8 s with an average over half a second. These were without the clock.
 
+## With all the other changes
+
+At `25dd8d68`, ten further fresh seeds of `hot-valley` gave 8.3, 6.3, 4.7, 2.3, 1.8, 1.4, 1.7, 6.1, 1.6 and 25.5 s. The first broke one deadline.
+On a hundred random networks, two failed, as before. The median of their waits' stretch stayed at 1.2, but its p95 rose from 4.9 to 7.0, and the worst are on satellite links. Which change did that is not known.
+
 ## Left open
 
 - A member that comes from a narrow tree, or one with loads, keeps that shape under a new parent that has nothing to tell. It costs only time.
