@@ -45,6 +45,7 @@ public final class Findings {
   Spread calmDeliveries = new Spread();
   Spread urgentWaits = new Spread();
   Map<Integer, Spread> seconds = new TreeMap<>();
+  Map<String, StageTally> stagesByGroup = new TreeMap<>();
   Map<Integer, Aftermath> steps = new TreeMap<>();
   List<Timeline.Group> lanes = new ArrayList<>();
   List<String> beyondLimits = new ArrayList<>();
@@ -82,6 +83,7 @@ public final class Findings {
     urgentWaits.addAll(other.urgentWaits);
     other.seconds.forEach(
         (second, spread) -> seconds.computeIfAbsent(second, _ -> new Spread()).addAll(spread));
+    stagesByGroup.putAll(other.stagesByGroup);
     other.steps.forEach((step, theirs) -> {
       Aftermath ours = aftermath(step);
       ours.splits.addAll(theirs.splits);

@@ -106,6 +106,7 @@ public record Verdict(Report report, Timeline timeline) {
             .toList(),
         found.auditedViews,
         events,
+        StageTally.anatomy(found.stagesByGroup),
         Report.MeanMax.of(
             measured.nodes().stream().mapToDouble(node -> node.packetsSent() / seconds(run))),
         Report.MeanMax.of(

@@ -5,6 +5,7 @@ import harrow.lab.record.Spread;
 import harrow.lab.scenario.Priority;
 import harrow.lab.schedule.Epoch;
 import harrow.lab.schedule.History;
+import java.util.List;
 
 /** Counts a group's messages and sorts their waits: in all, calm, hit, by second and by event. */
 final class Waits {
@@ -16,7 +17,11 @@ final class Waits {
   private Waits() {}
 
   static void measure(Evidence evidence, Findings findings) {
+    StageTally tally = new StageTally();
+    findings.stagesByGroup.put(evidence.group.name(), tally);
+    List<Long> touchesUs = evidence.history.epochs().stream().map(Epoch::startUs).toList();
     for (SeatRecord seat : evidence.seats.values()) {
+      Stages stages = new Stages(seat.memberships(), touchesUs);
       findings.resent += seat.sends().size() - seat.offered().size();
       Hits hits = new Hits(evidence, seat);
       for (SeatRecord.Offered message : seat.offered()) {
@@ -26,6 +31,9 @@ final class Waits {
             findings.urgentWaits.add(message.waitUs());
           }
           measure(evidence, findings, message.dueUs(), message.waitUs());
+          if (message.waitUs() != Spread.INFINITE) {
+            tally.add(message.dueUs() - evidence.zeroUs, stages.timesUs(message));
+          }
           if (hits.hit(message)) {
             findings.hitWaits.add(message.waitUs());
           }

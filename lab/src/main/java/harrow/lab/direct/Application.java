@@ -91,6 +91,9 @@ public final class Application {
       Optional<Stamp> stamp = seat.recorder.message(nowUs, view, seq, from, payload);
       if (stamp.isPresent()) {
         calmDeliveries.add(nowUs, seat.history, stamp.get().dueUs());
+        if (stamp.get().node() == node) {
+          seat.outbox.ordered(nowUs, stamp.get().serial());
+        }
       }
     }
   }

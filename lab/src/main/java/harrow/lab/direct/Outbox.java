@@ -13,9 +13,11 @@ import harrow.lab.schedule.Epoch;
 import harrow.lab.schedule.History;
 import harrow.lab.schedule.Step;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -30,7 +32,11 @@ final class Outbox {
   }
 
   /** Confirmed in a view that left out these nodes, so its wait runs on. */
-  private record Shrunk(Arrival message, Fate fate, long confirmedUs, List<Integer> absent) {}
+  private record Shrunk(Arrival message, Fate fate, Answer answer, List<Integer> absent) {}
+
+  private record Answer(long orderedUs, long atUs) {
+    static final Answer NONE = new Answer(SeatRecord.NEVER, SeatRecord.NEVER);
+  }
 
   private final int node;
   private final History history;
@@ -38,6 +44,7 @@ final class Outbox {
   private final Recorder recorder;
   private final Transmitter transmitter;
   private final Map<Long, Arrival> open = new LinkedHashMap<>();
+  private final Map<Long, Long> orderedUs = new HashMap<>();
   private final List<Arrival> refused = new ArrayList<>();
   private final List<Shrunk> shrunk = new ArrayList<>();
   private final List<SeatRecord.Offered> done = new ArrayList<>();
@@ -66,17 +73,23 @@ final class Outbox {
     return open.isEmpty() && refused.isEmpty() && shrunk.isEmpty();
   }
 
+  /** The sender has delivered this message itself. */
+  void ordered(long nowUs, long serial) {
+    orderedUs.put(serial, nowUs);
+  }
+
   void outcome(long nowUs, long serial, Outcome outcome) {
+    Answer answer = new Answer(Objects.requireNonNullElse(orderedUs.remove(serial), nowUs), nowUs);
     Arrival message = open.remove(serial);
     if (message == null) {
       return;
     }
     if (outcome.kind() == Outcome.Kind.STABLE) {
-      confirm(nowUs, message, Fate.STABLE, outcome.view());
+      confirm(answer, message, Fate.STABLE, outcome.view());
     } else if (outcome.kind() == Outcome.Kind.PARTIAL && excused(outcome)) {
-      confirm(nowUs, message, Fate.PARTIAL, outcome.view());
+      confirm(answer, message, Fate.PARTIAL, outcome.view());
     } else if (message.handling().kept() && outcome.kind() != Outcome.Kind.REFUSED) {
-      finish(message, Fate.KEPT, nowUs - message.dueUs());
+      finish(message, Fate.KEPT, answer, nowUs - message.dueUs());
     } else if (message.handling().perishable()) {
       giveUp(message, Fate.SHED);
     } else if (outcome.kind() == Outcome.Kind.REFUSED) {
@@ -107,7 +120,7 @@ final class Outbox {
       // Nobody can share a view with a node that has since gone.
       // A lost machine was gone seconds before the lab knew, so the view was right all along.
       boolean loss = epoch.step().filter(Step::isLoss).isPresent();
-      release(each -> loss ? each.confirmedUs() : nowUs, other -> !epoch.together(node, other));
+      release(each -> loss ? each.answer().atUs() : nowUs, other -> !epoch.together(node, other));
     }
   }
 
@@ -137,11 +150,19 @@ final class Outbox {
   }
 
   private void giveUp(Arrival message, Fate fate) {
-    finish(message, message.handling().perishable() ? Fate.SHED : fate, Spread.INFINITE);
+    finish(
+        message, message.handling().perishable() ? Fate.SHED : fate, Answer.NONE, Spread.INFINITE);
   }
 
-  private void finish(Arrival message, Fate fate, long waitUs) {
-    done.add(new SeatRecord.Offered(message.dueUs(), message.handling().priority(), fate, waitUs));
+  private void finish(Arrival message, Fate fate, Answer answer, long waitUs) {
+    done.add(
+        new SeatRecord.Offered(
+            message.dueUs(),
+            message.handling().priority(),
+            fate,
+            waitUs,
+            answer.orderedUs(),
+            answer.atUs()));
   }
 
   private boolean excused(Outcome partial) {
@@ -150,12 +171,12 @@ final class Outbox {
         .noneMatch(member -> history.togetherSince(node, rosters.nodeOf(member), sinceUs));
   }
 
-  private void confirm(long nowUs, Arrival message, Fate fate, String view) {
-    List<Integer> absent = absentFrom(view, nowUs);
+  private void confirm(Answer answer, Arrival message, Fate fate, String view) {
+    List<Integer> absent = absentFrom(view, answer.atUs());
     if (absent.isEmpty()) {
-      finish(message, fate, nowUs - message.dueUs());
+      finish(message, fate, answer, answer.atUs() - message.dueUs());
     } else {
-      shrunk.add(new Shrunk(message, fate, nowUs, absent));
+      shrunk.add(new Shrunk(message, fate, answer, absent));
     }
   }
 
@@ -182,7 +203,11 @@ final class Outbox {
     for (Shrunk each : shrunk) {
       each.absent().removeIf(found);
       if (each.absent().isEmpty()) {
-        finish(each.message(), each.fate(), endUs.applyAsLong(each) - each.message().dueUs());
+        finish(
+            each.message(),
+            each.fate(),
+            each.answer(),
+            endUs.applyAsLong(each) - each.message().dueUs());
       }
     }
     shrunk.removeIf(each -> each.absent().isEmpty());

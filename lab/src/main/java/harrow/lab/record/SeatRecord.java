@@ -101,8 +101,14 @@ public record SeatRecord(
 
   public record Echo(String view, long seq) {}
 
-  /** One message of the traffic, through all its resends. */
-  public record Offered(long dueUs, Priority priority, Fate fate, long waitUs) {}
+  /**
+   * One message of the traffic, through all its resends.
+   *
+   * @param orderedUs when its sender delivered the last of those itself
+   * @param answeredUs when that one had its outcome
+   */
+  public record Offered(
+      long dueUs, Priority priority, Fate fate, long waitUs, long orderedUs, long answeredUs) {}
 
   public enum Fate {
     STABLE,

@@ -127,6 +127,7 @@ public record Report(
       List<String> violations,
       long auditedViews,
       List<Aftermath> events,
+      Anatomy waits,
       MeanMax packetsPerS,
       MeanMax kbitS,
       MeanMax peers,

@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A report as a short table for the terminal. */
@@ -19,7 +21,10 @@ public final class ReportTable {
 
   private ReportTable() {}
 
-  /** With detail, it adds a line for each event, the slowest seconds and the nodes' counters. */
+  /**
+   * With detail, it adds a line for each event, the stages of the waits, the slowest seconds and
+   * the nodes' counters.
+   */
   public static String of(Report report, Timeline timeline, boolean detail) {
     ReportTable table = new ReportTable();
     table.figures(report);
@@ -28,6 +33,7 @@ public final class ReportTable {
     }
     if (detail) {
       table.events(report.detail().events());
+      table.anatomy(report.detail().waits());
       table.slowest(timeline.seconds());
       table.line("%ncounters: %s", report.detail().counters());
     }
@@ -143,6 +149,29 @@ public final class ReportTable {
     if (events.size() > MAX_EVENTS) {
       line("         and %d more in report.json", events.size() - MAX_EVENTS);
     }
+  }
+
+  private void anatomy(Anatomy waits) {
+    line("%n%-22s %s", "mean ms", row(Stream.of(Anatomy.Stage.values()).map(Object::toString)));
+    line("%-22s %s", "typical waits", cells(waits.typicalMs()));
+    line("%-22s %s", "slowest hundredth", cells(waits.slowestMs()));
+    for (Anatomy.Group group : waits.slowestGroups()) {
+      line(
+          "%3.0f%% in %-14s %s   longest %.0f, at %.0f s",
+          group.share(),
+          group.name(),
+          cells(group.meanMs()),
+          group.longestMs(),
+          group.longestAtS());
+    }
+  }
+
+  private static String cells(Map<Anatomy.Stage, Double> stagesMs) {
+    return row(stagesMs.values().stream().map(ReportTable::cell));
+  }
+
+  private static String row(Stream<String> cells) {
+    return cells.map("%9s"::formatted).collect(Collectors.joining());
   }
 
   private void slowest(List<Timeline.Second> seconds) {

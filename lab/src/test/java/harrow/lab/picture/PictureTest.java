@@ -2,6 +2,7 @@ package harrow.lab.picture;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harrow.lab.report.Anatomy;
 import harrow.lab.report.Report;
 import harrow.lab.report.Timeline;
 import harrow.lab.report.Timeline.View;
@@ -122,7 +123,8 @@ class PictureTest {
             new Report.Uplink(null, null, null),
             List.of(),
             List.of(),
-            new Report.Detail(1, violations, 0, List.of(), spread, spread, spread, Map.of()),
+            new Report.Detail(
+                1, violations, 0, List.of(), Anatomy.NONE, spread, spread, spread, Map.of()),
             null,
             null);
     Path file = dir.resolve("report.html");
