@@ -191,7 +191,13 @@ public final class Client implements AutoCloseable {
     CompletableFuture<Saved> saved = new CompletableFuture<>();
     CompletableFuture<Outcome> outcome = new CompletableFuture<>();
     Consumer<JsonNode> onSaved =
-        json -> saved.complete(new Saved(Wire.text(json, "id"), KeptWire.sent(json), outcome));
+        json ->
+            saved.complete(
+                new Saved(
+                    Wire.text(json, "id"),
+                    KeptWire.sent(json),
+                    outcome,
+                    json.path("repeat").asBoolean()));
     Route route = checked -> session.send(checked, fields, onSaved);
     var _ =
         (mayWait ? send(send.resending(0), route) : trySend(send.resending(0), route))

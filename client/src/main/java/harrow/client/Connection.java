@@ -43,6 +43,7 @@ final class Connection implements AutoCloseable {
   private volatile boolean mustFlush;
   private Runnable afterBatch = () -> {};
   private String node = "";
+  private JsonNode supports = MissingNode.getInstance();
   private long originMs;
 
   private Connection(SocketChannel channel, LongSupplier clock) throws IOException {
@@ -115,6 +116,7 @@ final class Connection implements AutoCloseable {
       throw new IOException("expected a hello of protocol 1, but got " + hello);
     }
     node = Wire.text(hello, "node");
+    supports = hello.path("supports");
     // If the client's clock is the machine's uptime, it does not matter how late the hello is read.
     long startedMs = hello.path("started_ms").asLong();
     long saidMs = hello.path("clock_ms").asLong();
@@ -127,6 +129,10 @@ final class Connection implements AutoCloseable {
   /** When the node's clock began, on the client's. */
   long originMs() {
     return originMs;
+  }
+
+  boolean supports(String op, String field) {
+    return Wire.texts(supports, op).contains(field);
   }
 
   String node() {

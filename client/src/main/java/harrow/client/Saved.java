@@ -8,5 +8,7 @@ import java.util.concurrent.CompletableFuture;
  *
  * @param outcome how it fares with those who are present; the future never fails, and is never a
  *     refusal
+ * @param repeat whether it was saved before {@linkplain Send#once under its token}. Nothing is then
+ *     sent, so the outcome is unknown.
  */
-public record Saved(String id, Instant sent, CompletableFuture<Outcome> outcome) {}
+public record Saved(String id, Instant sent, CompletableFuture<Outcome> outcome, boolean repeat) {}

@@ -14,6 +14,7 @@ import java.util.OptionalLong;
  * @param view the id of the only view that it may go out in, if any
  * @param dateMs see {@link #dated}
  * @param countsVisitors see {@link #notCountingVisitors}
+ * @param token see {@link #once}
  */
 public record Send(
     String group,
@@ -24,7 +25,8 @@ public record Send(
     Priority priority,
     Optional<String> view,
     OptionalLong dateMs,
-    boolean countsVisitors) {
+    boolean countsVisitors,
+    Optional<String> token) {
   /** Rejects negative settings. */
   public Send {
     if (hold.isNegative() || minMembers < 1 || resends < 0) {
@@ -42,7 +44,7 @@ public record Send(
       Priority priority,
       Optional<String> view,
       OptionalLong dateMs) {
-    this(group, payload, hold, minMembers, resends, priority, view, dateMs, true);
+    this(group, payload, hold, minMembers, resends, priority, view, dateMs, true, Optional.empty());
   }
 
   /** A send without a date. */
@@ -71,19 +73,21 @@ public record Send(
   /** Returns this send with another limit on how long it is held. */
   public Send holdingFor(Duration hold) {
     return new Send(
-        group, payload, hold, minMembers, resends, priority, view, dateMs, countsVisitors);
+        group, payload, hold, minMembers, resends, priority, view, dateMs, countsVisitors, token);
   }
 
   /** Returns this send, held until the view has this many members, the sender included. */
   public Send toAtLeast(int members) {
-    return new Send(group, payload, hold, members, resends, priority, view, dateMs, countsVisitors);
+    return new Send(
+        group, payload, hold, members, resends, priority, view, dateMs, countsVisitors, token);
   }
 
   /**
    * Returns this send, for which others that are only passing do not make up {@link #toAtLeast}.
    */
   public Send notCountingVisitors() {
-    return new Send(group, payload, hold, minMembers, resends, priority, view, dateMs, false);
+    return new Send(
+        group, payload, hold, minMembers, resends, priority, view, dateMs, false, token);
   }
 
   /**
@@ -96,13 +100,13 @@ public record Send(
    */
   public Send resending(int times) {
     return new Send(
-        group, payload, hold, minMembers, times, priority, view, dateMs, countsVisitors);
+        group, payload, hold, minMembers, times, priority, view, dateMs, countsVisitors, token);
   }
 
   /** Returns this send with another priority. */
   public Send withPriority(Priority priority) {
     return new Send(
-        group, payload, hold, minMembers, resends, priority, view, dateMs, countsVisitors);
+        group, payload, hold, minMembers, resends, priority, view, dateMs, countsVisitors, token);
   }
 
   /**
@@ -124,7 +128,8 @@ public record Send(
         priority,
         Optional.of(id),
         dateMs,
-        countsVisitors);
+        countsVisitors,
+        token);
   }
 
   /**
@@ -141,11 +146,34 @@ public record Send(
         priority,
         view,
         OptionalLong.of(atMs),
-        countsVisitors);
+        countsVisitors,
+        token);
+  }
+
+  /**
+   * Returns this send, which {@link Keeping} may be given any number of times, by any run of any
+   * program on this device. The node saves the first, and answers the others with that one's {@link
+   * Saved}, for a day longer than it is kept. It refuses another payload under the same token, and
+   * a send with a token that is not kept.
+   *
+   * @param token up to 256 bytes that no other message of this device in the group has
+   */
+  public Send once(String token) {
+    return new Send(
+        group,
+        payload,
+        hold,
+        minMembers,
+        resends,
+        priority,
+        view,
+        dateMs,
+        countsVisitors,
+        Optional.of(token));
   }
 
   Send withPayload(Payload payload) {
     return new Send(
-        group, payload, hold, minMembers, resends, priority, view, dateMs, countsVisitors);
+        group, payload, hold, minMembers, resends, priority, view, dateMs, countsVisitors, token);
   }
 }

@@ -159,6 +159,11 @@ final class Session {
     if (ended) {
       return CompletableFuture.completedFuture(new Outcome.Refused(GONE));
     }
+    if (send.token().isPresent() && !connection.supports("send", "once")) {
+      // A node that is old enough would ignore the token, and send the message again.
+      return CompletableFuture.completedFuture(
+          new Outcome.Refused("this node is too old to send a message only once"));
+    }
     String ref = Long.toString(++lastRef);
     CompletableFuture<Outcome> outcome = new CompletableFuture<>();
     sends.put(ref, new Open(outcome, memberships.find(send.group()), onSaved));

@@ -53,6 +53,14 @@ class KeepingTest extends PlayedNode {
   }
 
   @Test
+  void aTokenIsNotGivenToANodeThatMayIgnoreIt() {
+    assertThat(client.keeping().send(Send.text("g", "go").once("17"), Duration.ofHours(1)))
+        .failsWithin(Duration.ofSeconds(10))
+        .withThrowableThat()
+        .withMessageContaining("too old");
+  }
+
+  @Test
   void aRepeatAfterTheNodesCrashIsDroppedAndAcknowledgedAgain() throws Exception {
     client.keeping().listen("g", events::add);
     say(message("message", 1));

@@ -6,15 +6,19 @@ import harrow.client.Saved;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** What became of a send. It has an id if it has been kept. */
-record Fate(Outcome outcome, @Nullable String id) {
+/** What became of a send. It has an id if it has been kept, now or as a repeat before. */
+record Fate(Outcome outcome, @Nullable String id, boolean isRepeat) {
+  Fate(Outcome outcome, @Nullable String id) {
+    this(outcome, id, false);
+  }
+
   static CompletableFuture<Fate> ofPlain(CompletableFuture<Outcome> sent) {
     return sent.thenApply(outcome -> new Fate(outcome, null));
   }
 
   static CompletableFuture<Fate> ofKept(CompletableFuture<Saved> sent) {
-    return sent.thenCompose(
-            saved -> saved.outcome().thenApply(outcome -> new Fate(outcome, saved.id())))
+    return sent.thenCompose(saved ->
+            saved.outcome().thenApply(outcome -> new Fate(outcome, saved.id(), saved.repeat())))
         .exceptionally(failure ->
             new Fate(
                 failure.getCause() instanceof HarrowException no && no.isRefusal()

@@ -13,10 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
 
 /** The file of {@code harrow pub --file}. */
 record FileSend(Path path, long bytes) {
@@ -46,22 +43,6 @@ record FileSend(Path path, long bytes) {
               in,
               done -> bar.show("given to this node", done, bytes));
     }
-  }
-
-  /** An outcome speaks only of the caption. This fails once the file has stood still so long. */
-  void awaitHolders(Client client, String group, String id, int needed, Duration patience)
-      throws IOException, InterruptedException {
-    BlockingQueue<Receipts> changes = new LinkedBlockingQueue<>();
-    long patienceMs = Math.max(patience.toMillis(), Quorum.SEARCH.toMillis());
-    try (var _ = client.keeping().watchReceipts(group, id, changes::add)) {
-      while (changes.poll(patienceMs, TimeUnit.MILLISECONDS) instanceof Receipts latest) {
-        if (1 + latest.stored().stream().filter(name -> !name.equals(client.node())).count()
-            >= needed) {
-          return;
-        }
-      }
-    }
-    throw new IOException("the file is saved, but fewer than " + needed + " members have it yet");
   }
 
   /** Shows how much the slowest of those devices has, until they all have it. */

@@ -23,7 +23,9 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -52,6 +54,7 @@ import picocli.CommandLine.Parameters;
       "  tail -f gauge.log | harrow pub sensors",
       "  harrow pub maps --whole < route.gpx",
       "  harrow pub ops --keep 24h 'all convoys: avoid the ford'",
+      "  harrow pub ops --keep 24h --once order-17 'convoy 3: go'    # safe to run again",
       "  harrow pub maps --keep 7d --file valley.pdf"
     })
 public final class PubCommand implements Callable<Integer> {
@@ -122,6 +125,13 @@ public final class PubCommand implements Callable<Integer> {
   private @Nullable String key;
 
   @Option(
+      names = "--once",
+      paramLabel = "TOKEN",
+      description =
+          "With --keep: do not send it again if this device has saved it under that token. Line N of the input has TOKEN:N.")
+  private @Nullable String once;
+
+  @Option(
       names = "--file",
       paramLabel = "PATH",
       description = "With --keep: send a file of up to 100 MiB, with MESSAGE as its caption.")
@@ -143,6 +153,10 @@ public final class PubCommand implements Callable<Integer> {
   private final AtomicLong fellShort = new AtomicLong();
   private final AtomicBoolean saidListMayBeShort = new AtomicBoolean();
   private final AtomicLong news = new AtomicLong();
+
+  /** The ids of the repeats whose holders are yet to be counted. */
+  private final Queue<String> repeats = new ConcurrentLinkedQueue<>();
+
   private volatile @Nullable Refrain refrain;
   private volatile @Nullable Thread listener;
   private Event.@Nullable View current;
@@ -166,8 +180,12 @@ public final class PubCommand implements Callable<Integer> {
     if (key != null && Words.isGarbled(key)) {
       throw new IllegalArgumentException("the key is not text in this locale");
     }
-    if ((key != null || path != null) && keep == null) {
-      throw new IllegalArgumentException("--key and --file need --keep, such as --keep 24h");
+    if (once != null && (once.isEmpty() || Words.isGarbled(once))) {
+      throw new IllegalArgumentException("the token is empty, or is not text in this locale");
+    }
+    if ((key != null || once != null || path != null) && keep == null) {
+      throw new IllegalArgumentException(
+          "--key, --once and --file need --keep, such as --keep 24h");
     }
     if ((keep != null && resend) || (path != null && (key != null || whole))) {
       throw new IllegalArgumentException(
@@ -197,6 +215,12 @@ public final class PubCommand implements Callable<Integer> {
         }
         open.arriveAndAwaitAdvance();
         printer.flush();
+      }
+      for (String id : repeats) {
+        if (!new Holders(client, group, needed, hold()).await(id)) {
+          throw new IOException(
+              id + " is saved, but fewer than " + needed + " members are known to have it");
+        }
       }
       if (keptForAbsentees && isRefused(client)) {
         throw new IOException(
@@ -284,7 +308,7 @@ public final class PubCommand implements Callable<Integer> {
       // A node of an earlier build counts visitors too, and would send it now.
       holdLeft = quorum.holdBesideVisitors(holdLeft);
     }
-    if (minMembers != null && quorum.isMadeUpByVisitors()) {
+    if (minMembers != null && once == null && quorum.isMadeUpByVisitors()) {
       open.register();
       report(
           line,
@@ -302,6 +326,9 @@ public final class PubCommand implements Callable<Integer> {
             Optional.ofNullable(view));
     if (minMembers != null) {
       send = send.notCountingVisitors();
+    }
+    if (once != null) {
+      send = send.once(line == 0 ? once : once + ":" + line);
     }
     if (keep != null && file != null) {
       sendFile(client, file, file.handOver(client, send, keep));
@@ -321,12 +348,16 @@ public final class PubCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     Outcome outcome = NodeOption.await(saved.outcome());
     open.register();
-    report(0, new Fate(outcome, saved.id()));
+    report(0, new Fate(outcome, saved.id(), saved.repeat()));
     if (!(outcome instanceof Outcome.Confirmed confirmed) || confirmed.alone()) {
       return;
     }
-    if (minMembers != null && minMembers > 1 && quorum.holds(confirmed)) {
-      sent.awaitHolders(client, group, saved.id(), minMembers, hold());
+    if (minMembers != null
+        && minMembers > 1
+        && quorum.holds(confirmed)
+        && !new Holders(client, group, minMembers, hold()).await(saved.id())) {
+      throw new IOException(
+          "the file is saved, but fewer than " + minMembers + " members have it yet");
     }
     if (Ink.writesToTerminal() && !json) {
       reports.release();
@@ -337,15 +368,18 @@ public final class PubCommand implements Callable<Integer> {
   private void report(long line, Fate fate) {
     Outcome outcome = fate.outcome();
     reports.make(
-        () -> print(line, outcome, fate.id()),
+        () -> print(line, fate),
         outcome instanceof Outcome.Confirmed sent
             && !sent.alone()
             && !absences.knowsAllAway(group, outcome));
   }
 
-  /** The id is that of a message that has been kept. */
-  private void print(long line, Outcome outcome, @Nullable String id) {
-    if (outcome instanceof Outcome.Stable stable
+  private void print(long line, Fate fate) {
+    Outcome outcome = fate.outcome();
+    String id = fate.id();
+    if (fate.isRepeat() && id != null) {
+      describeRepeat(line, outcome, id);
+    } else if (outcome instanceof Outcome.Stable stable
         && refrain instanceof Refrain known
         && known.view().equals(stable.view())
         && known.news() == news.get()) {
@@ -354,7 +388,11 @@ public final class PubCommand implements Callable<Integer> {
       // Of a kept message, that outcome would say that it is saved.
       allConfirmed = false;
       complain(
-          line, "the node did not say whether it saved this; look in `harrow log " + group + "`");
+          line,
+          "the node did not say whether it saved this; "
+              + (once == null
+                  ? "look in `harrow log " + group + "`"
+                  : "run the same command again"));
     } else {
       describe(line, outcome, id);
     }
@@ -363,6 +401,18 @@ public final class PubCommand implements Callable<Integer> {
       printer.flush();
     }
     open.arriveAndDeregister();
+  }
+
+  private void describeRepeat(long line, Outcome outcome, String id) {
+    if (minMembers != null && minMembers > 1) {
+      repeats.add(id);
+    }
+    if (json) {
+      var result = Json.outcome(outcome).put("group", group).put("id", id).put("repeat", true);
+      printer.line(line == 0 ? result : result.put("line", line));
+    } else {
+      printer.line(label(line) + "kept before, so not sent again; id " + id);
+    }
   }
 
   private void describe(long line, Outcome outcome, @Nullable String id) {

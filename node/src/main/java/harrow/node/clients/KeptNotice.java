@@ -16,8 +16,8 @@ public record KeptNotice(@Nullable String ref, News news) implements StoreNotice
   /** The matter of a notice. */
   public sealed interface News {}
 
-  /** A send is on the disk. */
-  public record Saved(MessageId id, long sentUs) implements News {}
+  /** A send is on the disk. If it is a repeat, an earlier one with its token put it there. */
+  public record Saved(MessageId id, long sentUs, boolean isRepeat) implements News {}
 
   public record Told(PostReader.Entry entry) implements News {}
 

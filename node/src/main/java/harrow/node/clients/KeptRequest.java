@@ -11,9 +11,18 @@ public sealed interface KeptRequest extends StoreRequest {
   /** A client's word for the file that it has handed over under that name. */
   record File(String upload, String name, long bytes, byte[] sha256) {}
 
-  /** A send that is to be kept. The key is empty if it replaces nothing. */
-  record Keep(Request.Send send, int keepS, String key, @Nullable File file)
+  /**
+   * A send that is to be kept.
+   *
+   * @param key empty if it replaces nothing
+   * @param once the token by which a repeat of it is known, or empty
+   */
+  record Keep(Request.Send send, int keepS, String key, @Nullable File file, String once)
       implements KeptRequest {
+    public Keep(Request.Send send, int keepS, String key, @Nullable File file) {
+      this(send, keepS, key, file, "");
+    }
+
     @Override
     public String group() {
       return send.group();

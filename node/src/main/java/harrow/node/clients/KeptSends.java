@@ -4,23 +4,17 @@ import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.station.Agenda.SECOND;
 
-import harrow.protocol.api.Belonging;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Payload;
-import harrow.protocol.api.Readers;
 import harrow.protocol.api.Result;
 import harrow.protocol.api.Send;
-import harrow.protocol.kept.Body;
-import harrow.protocol.kept.LivePost;
 import harrow.protocol.kept.MessageId;
 import harrow.protocol.store.PostWriter;
-import harrow.protocol.store.Replica;
+import harrow.protocol.store.Tokens;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
-import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -38,9 +32,6 @@ final class KeptSends {
   private static final long AWAIT_COMPANY_US = 2 * SECOND;
 
   private static final long LOOK_US = 50 * MS;
-
-  /** Before a view's id, it ties only the live copy to that view, and promises no privacy. */
-  private static final String LIVE = "live:";
 
   /** A saved message whose live copy has yet to have its outcome. */
   private record Saved(MessageId id, KeyOrder.Copy copy, Payload payload) {}
@@ -62,135 +53,27 @@ final class KeptSends {
     this.kept = kept;
   }
 
-  StoreQueue.Write<LivePost> keep(Session session, KeptRequest.Keep request) {
-    Request.Send asked = request.send();
-    Body body = new Body(asked.payload(), request.keepS(), request.key(), null);
-    PostWriter.Manifest manifest =
-        request.file() instanceof KeptRequest.File file
-            ? new PostWriter.Manifest(
-                new PostWriter.Upload(session.id, file.upload()),
-                file.name(),
-                file.bytes(),
-                file.sha256())
-            : null;
-    return new StoreQueue.Write<>() {
-      private Store.Ticket ticket = () -> true;
+  StoreQueue.Write<Tokens.Sent> keep(Session session, KeptRequest.Keep request) {
+    return new KeptSend(desk, kept, session, request);
+  }
 
-      private String author = "";
-      private KeyOrder.@Nullable Copy copy;
-      private Readers readers = new Readers("", Belonging.UNKNOWN);
+  /** A message is on the disk, and that send is to carry its live copy. */
+  void onSaved(Send send, MessageId id, KeyOrder.Copy copy, Payload payload) {
+    Saved saved = new Saved(id, copy, payload);
+    keyOrder.onSaved(copy);
+    byToken.put(send.token(), saved);
+    dispatched.put(id, saved);
+    if (!keyOrder.mayGoOut(copy)) {
+      retractReplacedBy(copy);
+    }
+  }
 
-      /** What is on the disk can no longer be refused, so all that may refuse it comes first. */
-      @Override
-      public @Nullable String obstacle() {
-        if (isForOneViewAlone()) {
-          return null;
-        }
-        if (!(desk.openView(group) instanceof Event.View open)) {
-          return "the group had a view";
-        }
-        return counted(open) < asked.minMembers() && !isForAnother(open)
-            ? "the view had " + asked.minMembers() + " members"
-            : registerObstacle();
-      }
+  boolean isRetracted(KeyOrder.Copy copy) {
+    return retracted.contains(copy);
+  }
 
-      private long counted(Event.View open) {
-        String self = GroupKept.nameOf(open.me());
-        return open.members().size()
-            - open.absence().passing().stream()
-                .filter(visitor -> !asked.countsVisitors() && !visitor.equals(self))
-                .count();
-      }
-
-      private boolean isForAnother(Event.View open) {
-        return !asked.view().isEmpty() && !asked.view().equals(LIVE + open.view());
-      }
-
-      private boolean isForOneViewAlone() {
-        return !asked.view().isEmpty() && !asked.view().startsWith(LIVE);
-      }
-
-      @Override
-      public void start(Consumer<Store.Answer<LivePost>> done) {
-        if (isForOneViewAlone()) {
-          done.accept(
-              new Store.Answer<>(
-                  null,
-                  "a kept message is for all who belong, so it cannot be for one view",
-                  true));
-          return;
-        }
-        Event.View open = Objects.requireNonNull(desk.openView(group));
-        if (isForAnother(open)) {
-          done.accept(
-              new Store.Answer<>(
-                  null, "it was only for view " + asked.view() + ", which has ended", true));
-          return;
-        }
-        long sinceMs = asked.dateMs().orElse(desk.nowUs() / MS);
-        if (sinceMs <= desk.nowUs() / MS - 1000L * request.keepS()) {
-          done.accept(new Store.Answer<>(null, "its keep_s has passed since its date", true));
-          return;
-        }
-        author = GroupKept.nameOf(open.me());
-        Belonging belonging = kept.followBelonging();
-
-        readers = new Readers(open.view(), belonging);
-        long ageUs = Math.max(0, desk.nowUs() / MS - asked.dateMs().orElse(desk.nowUs() / MS)) * MS;
-        ticket =
-            desk.jobs.write(
-                group,
-                replica -> replica.kept().writer().send(body, asked.priority(), manifest, ageUs),
-                done);
-      }
-
-      @Override
-      public Send onStored(LivePost live, Send rest) {
-        MessageId id = live.id(author);
-        tell(session, request, new KeptNotice.Saved(id, live.post().sentUs()));
-        copy = copyOf(live);
-        Saved saved = new Saved(id, copy, live.toPayload());
-        keyOrder.onSaved(copy);
-        byToken.put(rest.token(), saved);
-        dispatched.put(id, saved);
-        if (!keyOrder.mayGoOut(copy)) {
-          retractReplacedBy(copy);
-        }
-        desk.sends.identify(rest, id.text());
-
-        // Its life runs on wherever the live copy waits (H9).
-        OptionalLong dateMs = OptionalLong.of(rest.dateMs().orElse(desk.nowUs() / MS));
-        if (manifest != null) {
-          desk.jobs.tell(group, Replica::announce);
-        }
-        return rest.carrying(saved.payload, dateMs).onlyFor(readers);
-      }
-
-      private KeyOrder.Copy copyOf(LivePost live) {
-        return new KeyOrder.Copy(
-            request.key(), new StoreQueue.Lane(session.id, asked.priority()), live.post().timeUs());
-      }
-
-      @Override
-      public boolean isRetracted() {
-        return retracted.contains(copy);
-      }
-
-      @Override
-      public boolean mayGoOut() {
-        return copy == null || keyOrder.mayGoOut(copy);
-      }
-
-      @Override
-      public void onStoredLate(LivePost live) {
-        leaveToExchange(live.id(author), copyOf(live), false);
-      }
-
-      @Override
-      public boolean abandon(boolean started) {
-        return ticket.cancel();
-      }
-    };
+  boolean mayGoOut(KeyOrder.Copy copy) {
+    return keyOrder.mayGoOut(copy);
   }
 
   StoreQueue.Write<Long> upload(Session session, KeptRequest.Upload request) {
@@ -233,7 +116,7 @@ final class KeptSends {
     };
   }
 
-  private void tell(Session session, KeptRequest request, KeptNotice.News news) {
+  void tell(Session session, KeptRequest request, KeptNotice.News news) {
     session.tell(new Notice.FromStore(group, new KeptNotice(request.ref(), news)));
   }
 
@@ -241,7 +124,7 @@ final class KeptSends {
    * An old or empty disk may not know all who belong, and those would never be owed the message.
    * Nor may it know the time of its last message, which the others' clocks have passed.
    */
-  private @Nullable String registerObstacle() {
+  @Nullable String registerObstacle() {
     if (!(desk.tenure(group) instanceof Tenure tenure)) {
       return "the group had a view";
     }
@@ -297,7 +180,7 @@ final class KeptSends {
     }
   }
 
-  private void leaveToExchange(MessageId id, KeyOrder.Copy copy, boolean reachedAll) {
+  void leaveToExchange(MessageId id, KeyOrder.Copy copy, boolean reachedAll) {
     keyOrder.afterEarlier(
         copy,
         () ->

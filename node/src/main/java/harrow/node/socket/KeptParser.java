@@ -8,6 +8,7 @@ import harrow.protocol.kept.Attachment;
 import harrow.protocol.kept.Body;
 import harrow.protocol.kept.Cursor;
 import harrow.protocol.kept.MessageId;
+import harrow.protocol.store.Tokens;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +24,8 @@ record KeptParser(RequestParser line) {
     String key = line.field("key") == null ? "" : line.label("key", Body.MAX_KEY_BYTES);
     boolean hasFile = line.field("upload") != null;
     require(key.isEmpty() || !hasFile, "a file cannot have a 'key'");
-    return new KeptRequest.Keep(send, keepS(), key, hasFile ? file() : null);
+    String once = line.field("once") == null ? "" : line.label("once", Tokens.MAX_BYTES);
+    return new KeptRequest.Keep(send, keepS(), key, hasFile ? file() : null, once);
   }
 
   private KeptRequest.File file() {

@@ -47,9 +47,12 @@ final class KeptWriter {
       json.writeStringField("ref", notice.ref());
     }
     switch (notice.news()) {
-      case KeptNotice.Saved(MessageId id, long sentUs) -> {
+      case KeptNotice.Saved(MessageId id, long sentUs, boolean isRepeat) -> {
         json.writeStringField("id", id.text());
         json.writeNumberField("sent_ms", sentUs / MS);
+        if (isRepeat) {
+          json.writeBooleanField("repeat", true);
+        }
       }
       case KeptNotice.Told(PostReader.Message message) -> message(json, message, clockMs);
       case KeptNotice.Told(PostReader.Gap gap) -> gap(json, gap);

@@ -109,7 +109,7 @@ public final class RequestParser {
   private Request request() {
     return switch (op()) {
       case SEND -> {
-        onlyWith("keep_s", "key", "upload");
+        onlyWith("keep_s", "key", "once", "upload");
         onlyWith("upload", "name", "bytes", "sha256");
         yield fields.containsKey("keep_s")
             ? new Request.ForStore(new KeptParser(this).keep(send()))

@@ -418,6 +418,24 @@ final class SqliteGroup implements GroupStorage {
   }
 
   @Override
+  public List<Long> notesFrom(int kind, long id, int limit) {
+    return database.list(
+        "SELECT id FROM notes WHERE grp = ? AND kind = ? AND id >= ? ORDER BY id LIMIT ?",
+        row -> row.getLong(1),
+        group,
+        kind,
+        id,
+        limit);
+  }
+
+  @Override
+  public long countNotes(int kind) {
+    return database
+        .number("SELECT count(*) FROM notes WHERE grp = ? AND kind = ?", group, kind)
+        .orElse(0L);
+  }
+
+  @Override
   public byte @Nullable [] note(int kind, long id) {
     List<byte[]> found =
         database.list("SELECT sealed " + NOTE, row -> row.getBytes(1), group, kind, id);

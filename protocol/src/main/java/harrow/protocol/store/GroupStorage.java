@@ -80,6 +80,11 @@ public interface GroupStorage {
   /** The ids of the notes of one kind. A note is private to this node, and is never exchanged. */
   List<Long> notes(int kind);
 
+  /** The lowest ids of the notes of one kind, from that one on. */
+  List<Long> notesFrom(int kind, long id, int limit);
+
+  long countNotes(int kind);
+
   byte @Nullable [] note(int kind, long id);
 
   void putNote(int kind, long id, byte[] bytes);

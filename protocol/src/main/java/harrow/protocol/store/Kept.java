@@ -26,7 +26,7 @@ public final class Kept {
   }
 
   /** All that mirrors the disk, and so is thrown away when a transaction fails. */
-  private record Loaded(Posts posts, PostWriter writer, Receipts receipts) {}
+  private record Loaded(Posts posts, PostWriter writer, Receipts receipts, Tokens tokens) {}
 
   final ReceiptPolls polls;
   final Reach reach;
@@ -104,7 +104,8 @@ public final class Kept {
           new Loaded(
               posts,
               new PostWriter(context, posts, recovery::footing),
-              new Receipts(context.identity().name(), posts, exchange, polls));
+              new Receipts(context.identity().name(), posts, exchange, polls),
+              new Tokens(records, context.limits()));
       changed |= !posts.feeds.isEmpty();
     }
     return loaded;
@@ -150,6 +151,10 @@ public final class Kept {
 
   public PostWriter writer() {
     return loaded().writer;
+  }
+
+  public Tokens tokens() {
+    return loaded().tokens;
   }
 
   public PostReader reader() {
@@ -256,7 +261,7 @@ public final class Kept {
     }
 
     long nextUs = Math.min(reach.dueUs(), polls.advance(posts.feeds));
-    nextUs = Math.min(nextUs, outsiders.advance());
+    nextUs = Math.min(nextUs, Math.min(outsiders.advance(), tokens().advance()));
     recovery.advance();
     if (posts.feeds.isEmpty()) {
       return nextUs;
@@ -287,7 +292,8 @@ public final class Kept {
 
   void onCommit() {
     live.onCommit(loaded == null ? List.of() : loaded.writer.takeSent());
-    if (changed && loaded instanceof Loaded(Posts posts, PostWriter _, Receipts receipts)) {
+    if (changed
+        && loaded instanceof Loaded(Posts posts, PostWriter _, Receipts receipts, Tokens _)) {
       changed = false;
       Arrivals arrivals = posts.arrivals;
       context

@@ -27,6 +27,9 @@ public final class NoteKinds {
   static final int OVERTAKEN = 21;
   static final int LAST_SEEN = 40;
 
+  static final int TOKEN = 60;
+  static final int TOKEN_END = 61;
+
   // What readers have had.
   static final int CONSUMER = 10;
   static final int ACKNOWLEDGED = 11;

@@ -4,7 +4,7 @@ package harrow.protocol.store;
 public final class Refusal extends RuntimeException {
   private static final long serialVersionUID = 1;
 
-  Refusal(String reason) {
+  public Refusal(String reason) {
     super(reason, null, false, false);
   }
 }

@@ -166,7 +166,9 @@ public final class Replica {
   }
 
   boolean awaitsExpiry() {
-    return records.shelf.nextDueUs() != NEVER || !kept.posts().feeds.isEmpty();
+    return records.shelf.nextDueUs() != NEVER
+        || !kept.posts().feeds.isEmpty()
+        || kept.tokens().awaitsExpiry();
   }
 
   /** The node has delivered a record with that time, whether or not it could be stored. */
