@@ -36,8 +36,10 @@ final class Groups {
   /** The groups that were left in this poll. */
   private final List<String> ended = new ArrayList<>();
 
-  /** The view that each group last took messages for. It only saves a search. */
-  private final Map<Long, Group> byView = new HashMap<>();
+  /** The view that each of these groups last took messages for. It only saves a search. */
+  private long[] viewIds = {};
+
+  private Group[] byView = {};
 
   /** O11: while checks run short, the groups that wait for a key go first in every other poll. */
   private boolean favoursKeys;
@@ -149,7 +151,7 @@ final class Groups {
     }
     // This walks every group, and at a stop they all end together.
     if (groups.size() < before) {
-      byView.values().removeIf(group -> !group.equals(find(group.name())));
+
       onChanged();
     }
     return steered;
@@ -179,23 +181,27 @@ final class Groups {
   }
 
   private void onChanged() {
+    byView = groups.toArray(Group[]::new);
+    viewIds = new long[byView.length];
     links.setGroups(groups.stream().map(Group::name).toList());
     station.signing.shareAmong(groups.size());
     onChange.run();
   }
 
   void onStreamFrame(Link link, StreamFrame frame) {
-    Group likely = byView.get(frame.view());
-    if (likely != null && offer(likely, link, frame)) {
-      return;
-    }
-    for (Group group : groups) {
-      if (offer(group, link, frame)) {
-        byView.values().remove(group);
-        byView.put(frame.view(), group);
+    long view = frame.view();
+    for (int i = 0; i < viewIds.length; i++) {
+      if (viewIds[i] == view && offer(byView[i], link, frame)) {
         return;
       }
     }
+    for (int i = 0; i < viewIds.length; i++) {
+      if (viewIds[i] != view && offer(byView[i], link, frame)) {
+        viewIds[i] = view;
+        return;
+      }
+    }
+
     if (frame instanceof StreamFrame.Ordered run) {
       groups.forEach(group -> group.keepEarly(link, run));
     }

@@ -4,6 +4,7 @@ import harrow.protocol.roster.Roster;
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,10 +12,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Whose tags a sum holds, by their places in a view, and how many times each (A2). A member that
  * hangs from two parents is counted by both, so this is a multiset.
- *
- * @param planes bit k of a member's count is its bit in plane k; they are shared and never changed
  */
-public record Signers(List<BitSet> planes) {
+public final class Signers {
+
   public static final Signers NOBODY = new Signers(new ArrayList<>());
 
   /**
@@ -23,6 +23,25 @@ public record Signers(List<BitSet> planes) {
   private static final int MAX_PLANES = 8;
 
   private static final int PLANE_OVERHEAD_BYTES = 40;
+
+  /** A subtree's signers are a few runs. Longer forms are not kept, and so need no bound (O9). */
+  private static final int MOST_KEPT_BYTES = 64;
+
+  private final List<BitSet> planes;
+
+  /** Every acknowledgement repeats its signers, so they are written and compared in this form. */
+  private final byte @Nullable [] encoded;
+
+  /** Bit k of a member's count is its bit in plane k. They are shared, and never changed. */
+  public Signers(List<BitSet> planes) {
+    this.planes = planes;
+    byte[] bytes = encode(planes);
+    encoded = bytes.length <= MOST_KEPT_BYTES ? bytes : null;
+  }
+
+  public List<BitSet> planes() {
+    return planes;
+  }
 
   public static Signers of(BitSet places) {
     // While all planes are in one class of list, no call to them goes through an interface table.
@@ -81,12 +100,10 @@ public record Signers(List<BitSet> planes) {
     return true;
   }
 
-  /**
-   * Each poll compares a subtree's signers with the last, which are nearly always the same object.
-   */
   @Override
   public boolean equals(@Nullable Object other) {
-    return this == other || (other instanceof Signers that && planes.equals(that.planes));
+    return this == other
+        || (other instanceof Signers that && Arrays.equals(encoded(), that.encoded()));
   }
 
   @Override
@@ -110,11 +127,21 @@ public record Signers(List<BitSet> planes) {
     return bytes;
   }
 
+  @Override
+  public String toString() {
+    return planes.toString();
+  }
+
   void write(Writer out) {
-    out.number(planes.size());
-    for (int k = 0; k < planes.size(); k++) {
-      out.bits(planes.get(k));
-    }
+    out.raw(encoded());
+  }
+
+  private byte[] encoded() {
+    return encoded != null ? encoded : encode(planes);
+  }
+
+  private static byte[] encode(List<BitSet> planes) {
+    return new Writer(16).list(planes, (plane, out) -> out.bits(plane)).toBytes();
   }
 
   static Signers read(Reader in) {

@@ -64,6 +64,14 @@ public final class Group {
   /** Whether it waits for room, which any input may bring. */
   private boolean blocked;
 
+  /** Whether messages have been delivered that need no more of a turn than to be acknowledged. */
+  private boolean hasListened;
+
+  /** What the last whole turn found. Nothing changes it without asking for another. */
+  private boolean holdsSends;
+
+  private long spanUs;
+  private int children;
   private long leaveUs = NEVER;
   private long leftByUs = NEVER;
   private String leaveReason = "";
@@ -128,8 +136,13 @@ public final class Group {
   /** Returns whether the frame was for a view of this group. */
   public boolean receive(Link from, StreamFrame frame) {
     boolean ours = departure == null && seat.receive(from, frame);
-    passUs = ours ? LONG_AGO : passUs;
-    steerUs = ours && seat.isFlushing() ? LONG_AGO : steerUs;
+    if (ours && !holdsSends && seat.onlyListens()) {
+      hasListened = true;
+    } else if (ours) {
+      passUs = LONG_AGO;
+      steerUs = seat.isFlushing() ? LONG_AGO : steerUs;
+    }
+
     return ours;
   }
 
@@ -244,6 +257,10 @@ public final class Group {
 
   /** Whether it needs a turn in this poll. If not, there will be a poll when it does. */
   public boolean isDue() {
+    return hasWork() || hasListened;
+  }
+
+  private boolean hasWork() {
     return mustSteer() || blocked || station.agenda.due(passUs);
   }
 
@@ -258,13 +275,29 @@ public final class Group {
 
   /** Returns false once the membership is over. */
   public boolean poll() {
+    boolean lives = true;
+    int retries = station.agenda.retries();
+    if (hasWork()) {
+      lives = work();
+      holdsSends = outbox.mayHold();
+      spanUs = seat.spanUs();
+      children = seat.childCount();
+    } else {
+      seat.acknowledge();
+    }
+    hasListened = false;
+    blocked = station.agenda.retries() > retries;
+    station.agenda.onGroupTurn(spanUs, children);
+    return lives;
+  }
+
+  private boolean work() {
     Agenda agenda = station.agenda;
     if (views.open() instanceof View open && open.isSpoilt()) {
       ration();
     }
     boolean steers = mustSteer();
     boolean lives = true;
-    int retries = agenda.retries();
     agenda.beginTurn();
     if (steers) {
       credentialsSeen = station.credentials.arrivals();
@@ -277,8 +310,7 @@ public final class Group {
       seat.pass();
       passUs = agenda.turnDueUs();
     }
-    blocked = agenda.retries() > retries;
-    agenda.onGroupTurn(seat.spanUs(), seat.childCount());
+
     return lives;
   }
 

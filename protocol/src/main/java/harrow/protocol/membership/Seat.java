@@ -448,6 +448,17 @@ final class Seat implements Surroundings {
     }
   }
 
+  boolean onlyListens() {
+    return traffic.onlyListens();
+  }
+
+  /** All of a pass, while this member {@link #onlyListens}. */
+  void acknowledge() {
+    if (views.current() instanceof View view) {
+      reporter.acknowledge(tree.parent(), view);
+    }
+  }
+
   /** From now on it answers no call: a view that listed it would at once need another. */
   void prepareToLeave() {
     leaving = true;

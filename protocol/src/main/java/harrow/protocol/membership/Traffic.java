@@ -33,6 +33,9 @@ final class Traffic {
   private boolean earlyOverdrawn;
   private long satedView;
 
+  /** The view in which this member only listened at its last pass, if it had no other work. */
+  private @Nullable View listened;
+
   Traffic(Station station, Tree tree, Views views, Rekey rekey, Farewells farewells) {
     this.station = station;
     this.tree = tree;
@@ -50,13 +53,16 @@ final class Traffic {
         && previous.lists(from)) {
       view = previous;
     }
+
     if (view != null && view.id() != satedView) {
       Tree.Edge edge = tree.edge(from);
+      listened = view == listened && edge != null ? view : null;
       view.receive(from, frame, edge != null);
       if (edge != null && frame instanceof StreamFrame.Ordered run) {
         edge.hasSent(run);
       }
     } else if (view != null) {
+      listened = null;
       view.drop(from, frame, tree.edge(from) != null);
     }
     return view != null;
@@ -188,6 +194,18 @@ final class Traffic {
     if (coming != null) {
       coming.poll(tree.parentIn(coming.id()), tree.spanUs());
     }
+    boolean isCalm =
+        view == views.open()
+            && views.previous() == null
+            && !rekey.isUnderWay()
+            && tree.backup() == null
+            && tree.place().sure();
+    listened = isCalm ? view : null;
+  }
+
+  /** Whether all that has come since the last pass needs nothing but an acknowledgement. */
+  boolean onlyListens() {
+    return listened != null && listened.onlyListens();
   }
 
   /** V7: what only we hold should reach a new root before the roll call does. */

@@ -19,6 +19,7 @@ final class Delivery {
   private final Objections objections;
   private final Admission admission;
   private final View.Parts view;
+
   private final BitSet dissenters = new BitSet();
   private long delivered;
   private long seq;
@@ -137,7 +138,7 @@ final class Delivery {
   }
 
   private String nameOf(int place) {
-    return view.roster().get(place).toString();
+    return view.roster().labelOf(place);
   }
 
   long delivered() {

@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** One child that is in this member's view. */
 final class Follower {
@@ -51,7 +52,7 @@ final class Follower {
   long emptiedFreed;
 
   /** As a courier: its errands that are not yet stable, and when it should be done with them. */
-  final ArrayDeque<Errand> errands = new ArrayDeque<>(0);
+  private @Nullable ArrayDeque<Errand> errands;
 
   long busyUntilUs = LONG_AGO;
   BitSet unreachable = new BitSet();
@@ -68,8 +69,27 @@ final class Follower {
     return Math.max(claimed, branch.acknowledged());
   }
 
+  void addErrand(Errand errand) {
+    errands = errands == null ? new ArrayDeque<>() : errands;
+    errands.add(errand);
+  }
+
+  boolean hasErrands() {
+    return errands != null;
+  }
+
+  void forgetErrandsUpTo(long position) {
+    while (errands != null && errands.element().upTo <= position) {
+      errands.remove();
+      errands = errands.isEmpty() ? null : errands;
+    }
+  }
+
   /** What it was to pass on to these is taken as not sent, unless they have acknowledged it. */
   void recallErrands(Predicate<Follower> failed) {
+    if (errands == null) {
+      return;
+    }
     for (Errand errand : errands) {
       for (Follower other : errand.onward) {
         if (failed.test(other) && other.acknowledged() < errand.upTo) {

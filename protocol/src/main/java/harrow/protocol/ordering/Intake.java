@@ -2,17 +2,27 @@ package harrow.protocol.ordering;
 
 import harrow.protocol.frame.Entry;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
-/** Takes the entries that another member has numbered into one view's log (O9, O10, V16). */
+/**
+ * Takes the entries that another member has numbered into one view's log. Runs that have come ahead
+ * of their turn wait in its reorder buffer (O9, O10, V16).
+ */
 final class Intake {
-  private final View.Parts view;
-  private final Gaps gaps;
+  /** What may be unstable, and some room for repeats. Overflow ends the view (O9). */
+  private static final int MAX_WEIGHT = (4 << 20) + (768 << 10);
+
+  private static final int RUN_WEIGHT = 96;
+
+  private final Log log;
+  private final TreeMap<Long, List<Entry>> early = new TreeMap<>();
+  private int weight;
   private boolean dropped;
   private int fetchedWeight;
 
-  Intake(View.Parts view) {
-    this.view = view;
-    gaps = new Gaps(view.log());
+  Intake(Log log) {
+    this.log = log;
   }
 
   /** A run has come down the tree. */
@@ -22,18 +32,31 @@ final class Intake {
 
   /** A flush has fetched these. */
   void takeTail(long first, List<Entry> entries) {
-    long before = view.log().carried();
+    long before = log.carried();
     add(first, entries);
-    fetchedWeight += (int) (view.log().carried() - before);
+    fetchedWeight += (int) (log.carried() - before);
   }
 
+  /** Returns false if there was no room for them. */
   private boolean add(long first, List<Entry> entries) {
-    view.log().trim(view.stability().subtree().acknowledgedByMe());
-    if (view.log().start() > 0) {
-      view.stability().onStable(view.log().start());
+    if (first <= log.end() + 1) {
+      log.extend(first, entries);
+    } else if (weight >= MAX_WEIGHT) {
+      return false;
+    } else if (entries.size() > early.getOrDefault(first, List.of()).size()) {
+      List<Entry> former = early.put(first, entries);
+      weight += weightOf(entries) - (former == null ? 0 : weightOf(former));
     }
-    view.dating().onArrival();
-    return gaps.add(first, entries);
+    while (weight > 0 && early.firstKey() <= log.end() + 1) {
+      Map.Entry<Long, List<Entry>> next = early.pollFirstEntry();
+      weight -= weightOf(next.getValue());
+      log.extend(next.getKey(), next.getValue());
+    }
+    return true;
+  }
+
+  private static int weightOf(List<Entry> run) {
+    return RUN_WEIGHT + Entry.weightOf(run);
   }
 
   void onDropped() {
@@ -50,6 +73,6 @@ final class Intake {
 
   /** Of the entries that wait for earlier ones. */
   long weight() {
-    return gaps.weight();
+    return weight;
   }
 }

@@ -1,10 +1,15 @@
 package harrow.protocol.ordering;
 
+import harrow.protocol.api.Invariant;
 import harrow.protocol.frame.Entry;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** A gap-free stretch of a view's order, still sealed. Positions count from 1. */
+/**
+ * A gap-free stretch of a view's order, still sealed. Positions count from 1. The running weight
+ * lies beside each entry, so that a stretch is weighed and dropped without reading its entries.
+ */
 public final class Log {
   /**
    * What may be unstable, and as much again for what comes before the next {@link #trim}. Overflow
@@ -15,13 +20,18 @@ public final class Log {
   /** A frame of entries stops growing here, since a relay can pass on none of it before all. */
   static final int BATCH_WEIGHT = 2 << 10;
 
-  private final ArrayList<Entry> entries = new ArrayList<>();
+  private static final int MIN_CAPACITY = 16;
+
+  /** Two rings, by position: the entries, and the weight that had been carried with each. */
+  private @Nullable Entry[] entries = new Entry[MIN_CAPACITY];
+
+  private long[] carriedWith = new long[MIN_CAPACITY];
+  private int mask = MIN_CAPACITY - 1;
   private long dropped;
   private long end;
-  private long weight;
   private long carried;
+  private long freed;
   private long acknowledged;
-  private long acknowledgedWeight;
 
   /** A log whose first entry will follow that position. */
   public Log(long after) {
@@ -46,37 +56,53 @@ public final class Log {
 
   /** The weight of all that has been dropped as stable. */
   long freed() {
-    return carried - weight;
+    return freed;
   }
 
   /** Every member says that it has so many. They are kept until their sums have come too. */
   void onAcknowledged(long position) {
-    while (acknowledged < Math.min(position, end())) {
-      acknowledgedWeight += get(++acknowledged).weight();
-    }
+    acknowledged = Math.max(acknowledged, Math.min(position, end));
   }
 
   /** The weight of all that is acknowledged or dropped. */
   long acknowledgedWeight() {
-    return acknowledgedWeight;
+    return carriedUpTo(acknowledged);
+  }
+
+  /** The weight of what is held beyond that position. */
+  long weightAfter(long position) {
+    return carried - carriedUpTo(position);
+  }
+
+  private long carriedUpTo(long position) {
+    return position <= dropped ? freed : position >= end ? carried : carriedWith[slotOf(position)];
+  }
+
+  private int slotOf(long position) {
+    return (int) position & mask;
   }
 
   Entry get(long position) {
-    return entries.get((int) (position - dropped - 1));
+    return Invariant.present(
+        position > dropped && position <= end ? entries[slotOf(position)] : null,
+        "only entries that are held are read");
   }
 
   boolean append(Entry entry) {
-    if (weight > MAX_WEIGHT) {
+    if (weight() > MAX_WEIGHT) {
       return false;
     }
-    weight += entry.weight();
+    if (end - dropped > mask) {
+      resize(2 * (mask + 1));
+    }
     carried += entry.weight();
-    end++;
-    return entries.add(entry);
+    entries[slotOf(++end)] = entry;
+    carriedWith[slotOf(end)] = carried;
+    return true;
   }
 
   long weight() {
-    return weight;
+    return carried - freed;
   }
 
   /** Takes those of a run of entries that carry on from the end. */
@@ -94,12 +120,12 @@ public final class Log {
   }
 
   List<Entry> batch(long after, long upTo, int maxWeight) {
-    int from = (int) (after - dropped);
-    int to = from;
-    for (int batched = 0; to < upTo - dropped && batched < maxWeight; to++) {
-      batched += entries.get(to).weight();
+    List<Entry> batch = new ArrayList<>();
+    long full = carriedUpTo(after) + maxWeight;
+    for (long position = after; position < upTo && carriedUpTo(position) < full; ) {
+      batch.add(get(++position));
     }
-    return entries.subList(from, to);
+    return batch;
   }
 
   /**
@@ -108,21 +134,35 @@ public final class Log {
    */
   void trim(long upTo) {
     long position = dropped;
-    for (long rest = weight; rest > Sequencer.MAX_UNSTABLE_WEIGHT && position < upTo; ) {
-      rest -= get(++position).weight();
+    while (position < upTo && weightAfter(position) > Sequencer.MAX_UNSTABLE_WEIGHT) {
+      position++;
     }
     dropUpTo(position);
   }
 
   void dropUpTo(long position) {
     if (position > dropped) {
+      Invariant.check(position <= end, "only entries that are held are dropped");
       onAcknowledged(position);
-      int count = (int) (position - dropped);
-      for (int i = 0; i < count; i++) {
-        weight -= entries.get(i).weight();
+      freed = carriedUpTo(position);
+      while (dropped < position) {
+        entries[slotOf(++dropped)] = null;
       }
-      entries.subList(0, count).clear();
-      dropped = position;
+      if (mask >= 8 * Math.max(MIN_CAPACITY, end - dropped)) {
+        resize((mask + 1) / 4);
+      }
     }
+  }
+
+  private void resize(int capacity) {
+    @Nullable Entry[] newEntries = new Entry[capacity];
+    long[] newCarriedWith = new long[capacity];
+    for (long position = dropped + 1; position <= end; position++) {
+      newEntries[(int) position & (capacity - 1)] = entries[slotOf(position)];
+      newCarriedWith[(int) position & (capacity - 1)] = carriedWith[slotOf(position)];
+    }
+    entries = newEntries;
+    carriedWith = newCarriedWith;
+    mask = capacity - 1;
   }
 }

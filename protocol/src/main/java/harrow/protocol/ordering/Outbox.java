@@ -370,6 +370,11 @@ public final class Outbox {
     station.effects.emit(new Event.Outcome(group, send.token(), new Result.Refused(reason)));
   }
 
+  /** If not, it holds no send. */
+  public boolean mayHold() {
+    return mayHold;
+  }
+
   public int size() {
     return lines.values().stream().mapToInt(line -> line.held.size()).sum();
   }

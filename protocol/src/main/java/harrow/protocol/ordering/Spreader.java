@@ -63,8 +63,7 @@ final class Spreader {
   private boolean hurried;
   private long spreadUs = Agenda.LONG_AGO;
 
-  /** Within one feed, the frames made so far, by the position before their first entry. */
-  private final Map<Long, byte[]> frames = new HashMap<>();
+  private record Batch(int count, byte[] frame) {}
 
   Spreader(Agenda agenda, Links links, long view, Log log, Followers followers) {
     this.agenda = agenda;
@@ -124,7 +123,7 @@ final class Spreader {
     } else if (follower.link.isSuspect() && !follower.outrun && !follower.link.wasLatelyOverrun()) {
       return Long.MAX_VALUE;
     }
-    int unsent = weightAfter(follower.sent);
+    long unsent = Math.min(log.weightAfter(follower.sent), LOOKAHEAD_WEIGHT);
     follower.outrun = unsent > 0 && (follower.outrun || unsent >= Log.BATCH_WEIGHT);
     return (long) roomFor(follower) + Log.BATCH_WEIGHT - unsent;
   }
@@ -133,8 +132,7 @@ final class Spreader {
    * A link ceases to look overrun once it takes its chunks for lost, but they have yet to cross.
    */
   private boolean lacksMuch(Follower follower) {
-    long after = Math.clamp(follower.acknowledged(), log.start(), log.end());
-    return Entry.weightOf(log.batch(after, log.end(), Payload.MAX_BYTES)) >= Payload.MAX_BYTES;
+    return log.weightAfter(follower.acknowledged()) >= Payload.MAX_BYTES;
   }
 
   private boolean isOverrun(Follower follower) {
@@ -156,11 +154,6 @@ final class Spreader {
   /** No window holds couriers back, so less of a queue must stop them. */
   private static boolean queuesLong(Link link) {
     return link.longRttUs() > link.minRttUs() + Promised.FADE_US;
-  }
-
-  private int weightAfter(long position) {
-    long after = Math.clamp(position, log.start(), log.end());
-    return Entry.weightOf(log.batch(after, log.end(), LOOKAHEAD_WEIGHT));
   }
 
   /** The least of the known rates of this uplink and the far children's, in bytes a second. */
@@ -195,18 +188,8 @@ final class Spreader {
       follower.adoptedAt = follower.adoptedAt < 0 ? log.end() : follower.adoptedAt;
       reviewErrands(follower);
     }
-    boolean behind = false;
-    for (Follower follower : followers.all()) {
-      follower.sent = Math.max(follower.sent, log.start());
-      while (!follower.link.isFar() && isHungry(follower)) {
-        List<Entry> batch = log.batch(follower.sent, end);
-        send(follower, batch, frames.computeIfAbsent(follower.sent, after -> encode(after, batch)));
-      }
-      behind |= follower.sent < end;
-    }
-    if (!frames.isEmpty()) {
-      frames.clear();
-    }
+    boolean behind = feedNear();
+
     while (behind && findLevel()) {
       spreadToLevel();
     }
@@ -224,6 +207,26 @@ final class Spreader {
     return behind;
   }
 
+  /** Returns whether any child still lacks something. Children that lack the same share a frame. */
+  private boolean feedNear() {
+    boolean behind = false;
+    Map<Long, Batch> made = new HashMap<>();
+    for (Follower follower : followers.all()) {
+      follower.sent = Math.max(follower.sent, log.start());
+      while (follower.sent < end && !follower.link.isFar() && isHungry(follower)) {
+        Batch batch = made.computeIfAbsent(follower.sent, this::batchAfter);
+        send(follower, batch.count, batch.frame);
+      }
+      behind |= follower.sent < end;
+    }
+    return behind;
+  }
+
+  private Batch batchAfter(long after) {
+    List<Entry> entries = log.batch(after, end);
+    return new Batch(entries.size(), encode(after, entries));
+  }
+
   /** O14: a message that is numbered and waits for the link still goes before others' bulk. */
   private boolean lacksMoreThanBulk(Follower follower) {
     return follower.sent < end
@@ -234,13 +237,12 @@ final class Spreader {
   }
 
   private void reviewErrands(Follower follower) {
-    while (!follower.errands.isEmpty() && follower.errands.element().upTo() <= stable) {
-      follower.errands.remove();
-    }
-    if (!follower.errands.isEmpty() && follower.link.isSuspect()) {
+    follower.forgetErrandsUpTo(stable);
+    if (follower.hasErrands() && follower.link.isSuspect()) {
       follower.recallErrands(_ -> true);
-      follower.errands.clear();
+      follower.forgetErrandsUpTo(Long.MAX_VALUE);
     }
+
     if (follower.acknowledged() >= follower.entrusted) {
       follower.acknowledgedUs = agenda.nowUs();
     } else if (agenda.due(follower.acknowledgedUs + STALLED_US + 2 * follower.link.longRttUs())
@@ -295,7 +297,7 @@ final class Spreader {
     if (backlogUs + level.size() * Broadcast.timeUs(bytes, rate) < Broadcast.HANDLING_US) {
       level.removeIf(each -> !isHungry(each));
       for (Follower each : level) {
-        send(each, batch, frame);
+        send(each, batch.size(), frame);
       }
       return;
     }
@@ -303,7 +305,10 @@ final class Spreader {
     List<Broadcast.Child> children = level.stream().map(this::describe).toList();
     for (Broadcast.Share share : Broadcast.plan(children, bytes, backlogUs, rate)) {
       Follower courier = followerAt(share.courier.place());
-      send(courier, batch, share.onward.isEmpty() ? frame : entrust(courier, share, after, batch));
+      send(
+          courier,
+          batch.size(),
+          share.onward.isEmpty() ? frame : entrust(courier, share, after, batch));
     }
   }
 
@@ -338,7 +343,7 @@ final class Spreader {
       onward.add(follower);
       places.set(child.place());
     }
-    courier.errands.add(new Follower.Errand(after, after + batch.size(), onward));
+    courier.addErrand(new Follower.Errand(after, after + batch.size(), onward));
     courier.busyUntilUs =
         agenda.nowUs() + share.doneUs - courier.link.minRttUs() / 2 - Broadcast.HANDLING_US;
     return Codec.encode(new Shared(new Ordered(view, after + 1, stable, limit, batch), places));
@@ -352,12 +357,12 @@ final class Spreader {
     return Codec.encode(new Ordered(view, after + 1, stable, limit, batch));
   }
 
-  private void send(Follower follower, List<Entry> batch, byte[] frame) {
+  private void send(Follower follower, int count, byte[] frame) {
     follower.link.send(frame, Urgency.MESSAGES);
     if (isHurried(follower)) {
       follower.link.hurry();
     }
-    follower.sent += batch.size();
+    follower.sent += count;
     noteTold(follower);
   }
 

@@ -121,6 +121,7 @@ public final class View {
   private boolean throttled;
 
   private boolean owesEarlier;
+  private boolean listens;
 
   /**
    * It relays from the start, but delivers nothing before {@link #resume}.
@@ -174,7 +175,7 @@ public final class View {
             pending,
             hold,
             stability);
-    intake = new Intake(parts);
+    intake = new Intake(log);
     flow = new Flow(context, parts, id, followers, isSequencer());
     origination = new Origination(context, parts, marked.get(me), flow::submit);
     delivery = new Delivery(context, parts);
@@ -183,6 +184,7 @@ public final class View {
 
   /** Takes a frame from a member of this view. Only a parent is believed on stability. */
   public void receive(Link from, StreamFrame frame, boolean fromParent) {
+    listens &= frame instanceof StreamFrame.Ordered;
     switch (frame) {
       case StreamFrame.Ordered run -> take(run, fromParent);
       case StreamFrame.Shared shared -> {
@@ -213,15 +215,28 @@ public final class View {
       flow.onLimit(run.limit());
     }
     if (!isSequencer() && !run.entries().isEmpty()) {
+      makeRoom();
       intake.take(run.first(), run.entries());
       deliver();
     }
     if (fromParent) {
       stability.onStable(run.stable());
     }
-    if (isSettled()) {
+    listens = listens && hasAcknowledgedAll();
+    if (listens) {
+      log.dropUpTo(stability.stable());
+    } else if (isSettled()) {
       dating.onSettled();
     }
+  }
+
+  /** Entries have come. The sequencer's own bound shows how much before them must be stable. */
+  private void makeRoom() {
+    if (log.weight() > Sequencer.MAX_UNSTABLE_WEIGHT) {
+      log.trim(stability.subtree().acknowledgedByMe());
+      stability.onStable(log.start() > 0 ? log.start() : -1);
+    }
+    dating.onArrival();
   }
 
   /** O9: while memory is short, it takes no more for numbering. Their senders repeat them (O2). */
@@ -247,7 +262,9 @@ public final class View {
 
   /** V16: throws unless a member of this view has served them. They are then as good as any. */
   public void takeTail(long first, List<Entry> tagged) {
-    intake.takeTail(first, Tails.check(witness(), first, tagged));
+    List<Entry> entries = Tails.check(witness(), first, tagged);
+    makeRoom();
+    intake.takeTail(first, entries);
   }
 
   /** Of what flushes have added to the log. It stays there if they fail. */
@@ -342,6 +359,29 @@ public final class View {
     }
     stability.poll(congested);
     confirm();
+    listens =
+        !isSequencer()
+            && followers.all().isEmpty()
+            && pending.isEmpty()
+            && isSettled()
+            && !owesEarlier
+            && !hold.seeksProof()
+            && !flow.hasUpward()
+            && hasAcknowledgedAll();
+  }
+
+  /**
+   * Whether this member has no children and nothing of its own under way, and has only delivered
+   * since its last poll. Another poll would then do nothing, so it need only acknowledge.
+   */
+  public boolean onlyListens() {
+    return listens;
+  }
+
+  private boolean hasAcknowledgedAll() {
+    return stability.subtree().acknowledgedByMe() == log.end()
+        && !intake.hasDropped()
+        && !objections.withholdsTags();
   }
 
   /** Feeds the children. It goes on after the view has ended, until they have reached its cut. */

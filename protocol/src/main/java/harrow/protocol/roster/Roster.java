@@ -147,6 +147,10 @@ public final class Roster {
     return Collections.unmodifiableList(Arrays.asList(columns.labels));
   }
 
+  public String labelOf(int place) {
+    return columns.labels[place];
+  }
+
   /** The place of whichever incarnation has that name, or -1. */
   public int indexOf(String name) {
     return byName.placeOf(name);

@@ -22,6 +22,8 @@ public final class AckSender {
   private final Slack slack;
   private final Channel parent;
   private final BooleanSupplier congested;
+  private int reviewed = -1;
+  private boolean tellsRoom;
   private Signers signers = Signers.NOBODY;
   private long serial;
   private SumWindow unsent = new SumWindow();
@@ -40,17 +42,13 @@ public final class AckSender {
 
   /** Returns whether more is waiting than one frame takes. */
   public boolean poll() {
-    if (slack.isAwaitedBy(parent)) {
+    if (reviewed != subtree.changes()) {
+      review();
+    }
+    if (tellsRoom) {
       tellRoom(slack.isAmple(parent) ? slack.below() : ReceiptFrame.Room.NONE);
     }
-    if (!signers.equals(subtree.signers())) {
-      signers = subtree.signers();
-      serial = subtree.nextSerial();
-      unsent = new SumWindow();
-      start = 0;
-      posted = 0;
-      taken = 0;
-    }
+
     long acknowledged = subtree.acknowledged();
     if (acknowledged > posted) {
       start = subtree.start();
@@ -62,6 +60,19 @@ public final class AckSender {
       StreamFrame.post(parent, view, Ack.class, this::take);
     }
     return posted < acknowledged;
+  }
+
+  private void review() {
+    reviewed = subtree.changes();
+    tellsRoom = slack.isAwaitedBy(parent);
+    if (!signers.equals(subtree.signers())) {
+      signers = subtree.signers();
+      serial = subtree.nextSerial();
+      unsent = new SumWindow();
+      start = 0;
+      posted = 0;
+      taken = 0;
+    }
   }
 
   private void tellRoom(ReceiptFrame.Room room) {

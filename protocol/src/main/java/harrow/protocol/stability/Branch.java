@@ -30,6 +30,9 @@ public final class Branch {
 
   BitSet covered = new BitSet();
 
+  /** Whether it covers anybody, and so has a term in every sum. */
+  boolean counts;
+
   // What it has said of its subtree, and been told of the view (A10).
   Room room = Room.NONE;
   int slackChanges;
@@ -76,7 +79,7 @@ public final class Branch {
   }
 
   private void takeEarly() {
-    while (!early.isEmpty() && early.firstKey() <= sums.end()) {
+    while (earlySums > 0 && early.firstKey() <= sums.end()) {
       Map.Entry<Long, long[]> next = early.pollFirstEntry();
       earlySums = early.isEmpty() ? 0 : earlySums - next.getValue().length - ACK_OVERHEAD;
       extend(next.getKey(), next.getValue());

@@ -43,13 +43,17 @@ final class History {
   byte[] append(Entry entry, boolean withhold) {
     hash = chain.append(entry.lane(), entry.counter(), entry.sealed());
     length++;
-    untagged.add(new Untagged(withhold ? WITHHELD : entry.sender(), hash));
+    if (!withhold && tags.end() == length - 1 && keys.held(entry.sender()) instanceof PairKey key) {
+      tags.add(TagSum.reduce(key.tag(hash)));
+    } else {
+      untagged.add(new Untagged(withhold ? WITHHELD : entry.sender(), hash));
+    }
     return hash;
   }
 
   /** Tags as far as the keys allow, and returns how far that is. */
   long tag() {
-    for (; !untagged.isEmpty(); untagged.remove()) {
+    for (; tags.end() < length; untagged.remove()) {
       Untagged next = untagged.element();
       if (next.sender == WITHHELD) {
         tags.dropUpTo(tags.end() + 1);

@@ -43,6 +43,11 @@ final class Keyring {
     lacking.clear(me);
   }
 
+  /** The key with whoever is at that place, if it has been made already. */
+  @Nullable PairKey held(int place) {
+    return place < keys.length ? keys[place] : null;
+  }
+
   /** The key with another member, if it can be had now. */
   @Nullable PairKey with(int place) {
     if (keys[place] == null) {

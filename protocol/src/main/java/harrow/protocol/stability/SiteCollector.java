@@ -38,6 +38,9 @@ final class SiteCollector {
   private final TreeMap<Long, Open> open = new TreeMap<>();
   private long stable;
 
+  /** No position beyond this is open. */
+  private long latest;
+
   SiteCollector(Stability.Scope scope, Sites sites, Subtree subtree, Verifier verifier) {
     this.scope = scope;
     this.sites = sites;
@@ -54,6 +57,7 @@ final class SiteCollector {
       if (total == null && part.position() > stable && open.size() < MAX_OPEN) {
         total = new Open();
         open.put(part.position(), total);
+        latest = Math.max(latest, part.position());
       }
       if (total != null && (total.sites & site) == 0) {
         total.sites |= site;
@@ -85,10 +89,10 @@ final class SiteCollector {
   }
 
   void onStable(long position) {
-    stable = position;
-    while (!open.isEmpty() && open.firstKey() <= stable) {
-      open.pollFirstEntry();
+    if (latest > stable && position > stable) {
+      open.headMap(position, true).clear();
     }
+    stable = position;
   }
 
   long weight() {

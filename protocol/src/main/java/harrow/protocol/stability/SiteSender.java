@@ -64,7 +64,7 @@ final class SiteSender {
       near.clear();
       Signers signers = Signers.of(scope.me());
       for (Branch branch : subtree.branches()) {
-        if (branch.isIn(site) && !branch.covered.isEmpty()) {
+        if (branch.isIn(site) && branch.counts) {
           near.add(branch);
           signers = signers.plus(branch.signers());
         }

@@ -85,7 +85,7 @@ final class Slack {
       setEverywhere(below());
     }
     for (Branch branch : subtree.branches()) {
-      if (branch.slackChanges != changes && !branch.covered.isEmpty() && !branch.link.isFlooded()) {
+      if (branch.slackChanges != changes && branch.counts && !branch.link.isFlooded()) {
         branch.slackChanges = changes;
         new ReceiptFrame.Slack(scope.view(), everywhere).sendTo(branch.link);
       }

@@ -130,7 +130,6 @@ public final class Stability {
   public void onStable(long position) {
     stable = Math.max(stable, Math.min(position, subtree.acknowledgedByMe()));
     subtree.onStable(stable);
-    collector.onStable(stable);
   }
 
   /** Makes the totals if all members are in this subtree, and checks this member's own. */
@@ -212,6 +211,7 @@ public final class Stability {
   /** Sends the totals on, with word of any congestion. */
   public void poll(boolean congestedNow) {
     congested = congestedNow;
+    collector.onStable(stable);
     slack.poll(congested);
     if (slack.everywhere() == ReceiptFrame.Room.PROCESSORS) {
       siteSender.poll(stable, senderAt);

@@ -50,6 +50,7 @@ public final class Subtree {
     arrived.andNot(branch.covered);
     branch.owed.or(arrived);
     branch.covered = places;
+    branch.counts = !places.isEmpty();
     branch.onStable(stable, kept);
     onChanged();
   }
@@ -85,7 +86,9 @@ public final class Subtree {
           position <= acknowledgedByMe, "nothing is stable before this member has acknowledged it");
       stable = position;
       own.dropUpTo(position - kept);
-      branches.forEach(branch -> branch.onStable(position, kept));
+      for (int i = 0; i < branches.size(); i++) {
+        branches.get(i).onStable(position, kept);
+      }
     }
   }
 
@@ -113,7 +116,7 @@ public final class Subtree {
     if (signers == null) {
       Signers all = Signers.of(me);
       for (Branch branch : branches) {
-        all = branch.covered.isEmpty() ? all : all.plus(branch.signers());
+        all = branch.counts ? all.plus(branch.signers()) : all;
       }
       signers = all;
     }
@@ -128,7 +131,7 @@ public final class Subtree {
   public long acknowledged() {
     long least = acknowledgedByMe;
     for (Branch branch : branches) {
-      least = branch.covered.isEmpty() ? least : Math.min(least, branch.acknowledged());
+      least = branch.counts ? Math.min(least, branch.acknowledged()) : least;
     }
     return least;
   }
@@ -137,7 +140,7 @@ public final class Subtree {
   long start() {
     long most = Math.max(stable, own.start());
     for (Branch branch : branches) {
-      most = branch.covered.isEmpty() ? most : Math.max(most, branch.sums().start());
+      most = branch.counts ? Math.max(most, branch.sums().start()) : most;
     }
     return Math.min(most, acknowledged());
   }
@@ -145,7 +148,7 @@ public final class Subtree {
   long sumAt(long position) {
     long sum = own.get(position);
     for (Branch branch : branches) {
-      sum = branch.covered.isEmpty() ? sum : TagSum.plus(sum, branch.sums().get(position));
+      sum = branch.counts ? TagSum.plus(sum, branch.sums().get(position)) : sum;
     }
     return sum;
   }

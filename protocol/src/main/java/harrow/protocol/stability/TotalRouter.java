@@ -31,6 +31,9 @@ final class TotalRouter {
   private long stable = -1;
   private boolean congested;
 
+  /** How the subtree stood when no branch was last owed anything, or -1 if one may be since. */
+  private int paidUp = -1;
+
   TotalRouter(long view, Subtree subtree) {
     this.view = view;
     this.subtree = subtree;
@@ -44,6 +47,7 @@ final class TotalRouter {
     Total total = new Total(signers, sum);
     latest.put(sum.sender(), total);
     held.set(sum.sender());
+    paidUp = -1;
     weight += total.weight() - (former == null ? 0 : former.weight());
     for (Branch branch : subtree.branches()) {
       if (branch.covered.get(sum.sender())) {
@@ -56,10 +60,15 @@ final class TotalRouter {
   boolean poll(long stableNow, boolean congestedNow) {
     congested = congestedNow;
     stable = stableNow;
+    if (paidUp == subtree.changes()) {
+      return false;
+    }
+    paidUp = subtree.changes();
     boolean more = false;
     for (Branch branch : subtree.branches()) {
       branch.owed.and(held);
       if (!branch.owed.isEmpty()) {
+        paidUp = -1;
         more |= nextFor(branch).size() < branch.owed.cardinality();
         StreamFrame.post(branch.link, view, Totals.class, () -> take(branch));
       }

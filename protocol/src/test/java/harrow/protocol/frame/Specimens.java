@@ -51,6 +51,9 @@ final class Specimens {
       case "String" -> "text-" + random.nextInt(1000);
       case "byte[]" -> bytes(32);
       case "BitSet" -> BitSet.valueOf(bytes(4));
+      case "Signers" ->
+          new Signers(
+              Stream.generate(() -> BitSet.valueOf(bytes(4))).limit(random.nextInt(4)).toList());
       case "Address" -> Address.of(bytes(random.nextBoolean() ? 4 : 16), random.nextInt(65536));
       case "Member" ->
           new Member(

@@ -11,11 +11,11 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** O10: runs join up whatever way they came, and only so many wait. */
-class GapsTest {
+class IntakeTest {
   private static final byte[] SEALED = new byte[1000];
 
   private final Log log = new Log(0);
-  private final Gaps gaps = new Gaps(log);
+  private final Intake intake = new Intake(log);
 
   @Test
   void runsThatOverlapAndRepeatInAnyOrderMakeOneLog() {
@@ -31,7 +31,7 @@ class GapsTest {
     arrivals.forEach(Runnable::run);
 
     assertLogEndsAt(500);
-    assertThat(gaps.weight()).isZero();
+    assertThat(intake.weight()).isZero();
   }
 
   @Test
@@ -49,7 +49,7 @@ class GapsTest {
     for (long position = 2; position <= 6000; position++) {
       add(position, position);
     }
-    assertThat(gaps.weight()).isLessThan(5 << 20);
+    assertThat(intake.weight()).isLessThan(5 << 20);
 
     add(1, 1);
     long kept = log.end();
@@ -63,15 +63,15 @@ class GapsTest {
   @Test
   void emptyRunsAreNotKept() {
     for (long first = 2; first < 100_000; first++) {
-      gaps.add(first, List.of());
+      intake.take(first, List.of());
     }
 
-    assertThat(gaps.weight()).isZero();
+    assertThat(intake.weight()).isZero();
   }
 
   /** Each entry has its position for a counter. */
   private void add(long first, long last) {
-    gaps.add(
+    intake.take(
         first, LongStream.rangeClosed(first, last).mapToObj(n -> new Entry(0, n, SEALED)).toList());
   }
 
