@@ -37,6 +37,9 @@ final class SimNode {
   final SplittableRandom luck;
   final SendMeter meter = new SendMeter();
 
+  /** The part of that which went to other machines. */
+  final SendMeter crossing = new SendMeter();
+
   private final World world;
   private final Identity identity;
 
@@ -87,6 +90,7 @@ final class SimNode {
   void begin() {
     diskAtZero = disk;
     meter.begin();
+    crossing.begin();
     machine.begin(shard.nowUs());
   }
 

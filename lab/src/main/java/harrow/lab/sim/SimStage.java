@@ -83,7 +83,7 @@ final class SimStage implements Stage {
     return new Measurements(
         "sim",
         List.of(),
-        chargesAllWork ? List.of(describeCores()) : List.of(),
+        chargesAllWork ? List.of(describeCores(), describeCrossings()) : List.of(),
         nodes.stream().map(SimNode::measured).toList(),
         wires.measured());
   }
@@ -107,6 +107,17 @@ final class SimStage implements Stage {
         busy.applyAsDouble(busiest.machine.core),
         busiest.name(),
         busiest.machine.core.slowness);
+  }
+
+  /** Real machines pay far more for these than for the others, though simulated ones do not. */
+  private String describeCrossings() {
+    List<Measurements.Node> sent =
+        nodes.stream().map(node -> node.crossing.measured(null)).toList();
+    return String.format(
+        Locale.ROOT,
+        "%d packets and %d kB went from one machine to another",
+        sent.stream().mapToLong(Measurements.Node::packetsSent).sum(),
+        sent.stream().mapToLong(Measurements.Node::bytesSent).sum() / 1000);
   }
 
   @Override

@@ -116,6 +116,9 @@ final class Wires {
     }
     SimNode to = nodes.get(target);
     long nowUs = from.shard.nowUs();
+    if (from.machine.index != to.machine.index) {
+      from.crossing.count(nowUs, length);
+    }
     int fromSite = siteOf(from);
     int toSite = siteOf(to);
     OptionalLong leftUs =

@@ -122,6 +122,15 @@ class CoreCostsTest {
   }
 
   @Test
+  void onlyWhatLeavesAMachineCountsAsCrossing() {
+    send(0, 1, 100);
+    send(40, 1, 30);
+
+    assertThat(run("nodes = 2, core = {send_us = 10}").notes())
+        .contains("100 packets and 52 kB went from one machine to another");
+  }
+
+  @Test
   void cryptographyIsChargedEvenWhereTheCacheHasTheAnswer() {
     Entropy entropy = Entropy.seeded(1);
     Secret secret = Secret.random(entropy);

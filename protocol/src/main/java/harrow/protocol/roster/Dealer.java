@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.function.LongBinaryOperator;
 
 /**
- * Deals a ranked list of members out among a few of them, its forwarders (T13). It is weighted
+ * Deals a {@link Housing}'s leaders out among a few of them, its forwarders (T13). It is weighted
  * rendezvous hashing with bounded loads: each in turn takes the cheapest forwarder that has a place
  * free. So one member's coming or going moves almost nobody else, and a member tends to have the
  * same parent in all its groups, which then share packets.
@@ -17,7 +17,7 @@ import java.util.function.LongBinaryOperator;
  */
 final class Dealer {
   /** A child costs its parent an exchange in every view change. */
-  private static final int WIDE_FAN = 15;
+  static final int WIDE_FAN = 15;
 
   static final int NARROW_FAN = 4;
 
@@ -45,6 +45,9 @@ final class Dealer {
   /** In place of a draw for a leaf's own machine. It beats the best of several draws as a rule. */
   private static final double LOCAL_DRAW = 1 / 16.0;
 
+  /** Added to the draw of a leader with mates, so that no luck keeps it with a far dearer head. */
+  private static final double LEAST_DRAW = 0.25;
+
   /** A forwarder, and what has been dealt to it so far. */
   private static final class Forwarder {
     final Member member;
@@ -65,6 +68,7 @@ final class Dealer {
     }
   }
 
+  private final Housing housing;
   private final List<Member> ranked;
   private final boolean narrow;
   private final Loads loads;
@@ -77,14 +81,14 @@ final class Dealer {
   private final double flatness;
 
   /** In a narrow tree the first has so many places. */
-  Dealer(
-      List<Member> ranked, boolean narrow, int topFan, Loads loads, LongBinaryOperator affinity) {
-    this.ranked = ranked;
+  Dealer(Housing housing, boolean narrow, int topFan, Loads loads, LongBinaryOperator affinity) {
+    this.housing = housing;
+    ranked = housing.leaders();
     this.narrow = narrow;
     this.loads = loads;
     this.affinity = affinity;
     forwarding = forwardersAmong(ranked, narrow);
-    onOneMachine = isOneMachine(ranked);
+    onOneMachine = Housing.isOneMachine(ranked);
     Member head = ranked.getFirst();
     placed.add(new Forwarder(head, priceOf(head), 0, narrow ? topFan : WIDE_FAN));
     double strain = (loads.percentOf(head) - Occupancy.AT_EASE) / FLAT_PERCENT;
@@ -95,7 +99,7 @@ final class Dealer {
    * The places of the best third, one to a machine, and none that is slow beside the head. Others
    * make up a number that can carry the rest, and the whole third if there is only one machine.
    */
-  static BitSet forwardersAmong(List<Member> ranked, boolean narrow) {
+  private static BitSet forwardersAmong(List<Member> ranked, boolean narrow) {
     int size = ranked.size();
     int needed = Math.max(shareOf(size, 6), Math.ceilDiv(size, narrow ? NARROW_FAN - 1 : 12));
     int wanted = Math.max(needed, shareOf(size, 3));
@@ -112,7 +116,7 @@ final class Dealer {
         count++;
       }
     }
-    for (int least = isOneMachine(ranked) ? wanted : needed; count < least; count++) {
+    for (int least = Housing.isOneMachine(ranked) ? wanted : needed; count < least; count++) {
       chosen.set(chosen.nextClearBit(0));
     }
     return chosen;
@@ -123,15 +127,19 @@ final class Dealer {
     return Math.min(size, Math.clamp(Math.ceilDiv(size, oneIn), 2, MANY));
   }
 
-  private static boolean isOneMachine(List<Member> members) {
-    int tag = members.getFirst().machine().tag();
-    return members.stream().allMatch(member -> member.machine().tag() == tag);
+  /** The head first. */
+  List<Member> forwarders() {
+    return forwarding.stream().mapToObj(ranked::get).toList();
   }
 
-  /** The parent of the member at that place, which is not the first. */
-  Member parentOf(int place, Loyalty loyalty) {
+  /** The parent of that member, which is not the first. */
+  Member parentOf(Member child, Loyalty loyalty) {
+    if (housing.leaderOf(child) instanceof Member leader) {
+      return leader;
+    }
+    int place = ranked.indexOf(child);
     if (place == 1) {
-      // The head's successor must be the first to miss it (T5).
+      // The head's successor must be the first to miss it (T5), even if a whole machine is lost.
       return ranked.getFirst();
     }
     if (!forwarding.get(1) && placed.getFirst().free > 2) {
@@ -181,17 +189,19 @@ final class Dealer {
   }
 
   /**
-   * A packet costs little within a machine, and little more if it goes with others to one machine.
-   * So a leaf prefers its own machine's forwarder, and otherwise the same as its neighbours there.
+   * For one that does not forward. Whichever member leads a machine prefers the same forwarder, so
+   * that the machine's packets come in few bursts. Its mates would go a level down with it.
    */
   private Forwarder parentOfLeaf(Member child, Loyalty loyalty) {
     int tag = onOneMachine ? 0 : child.machine().tag();
+    boolean hasMates = housing.hasMates(child);
     Forwarder best = placed.getFirst();
     double least = Double.POSITIVE_INFINITY;
     for (Forwarder each : placed) {
       boolean local = tag != 0 && tag == each.member.machine().tag();
       double draw = local ? LOCAL_DRAW : draw(tag == 0 ? child.rank() : tag, each);
-      double cost = each.price * (draw + flatness * each.depth);
+      double cost =
+          each.price * (draw + (hasMates ? LEAST_DRAW + each.depth : flatness * each.depth));
       cost *= loyalty.discountFor(each.member);
       if (each.free > 0 && cost < least) {
         least = cost;

@@ -10,10 +10,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * The tree that a roster would ideally form, seen from one member (T2).
  *
- * <p>A site's best member is its head, and the best head is the root. Members hang from their head,
- * or from a few forwarders below it, among which a {@link Dealer} spreads them. Heads hang from the
- * root. Where they are too many they form levels, in which each chooses by rendezvous hashing, so
- * that one site's coming or going moves almost no other.
+ * <p>A site's best member is its head, and the best head is the root. Members hang from their
+ * machine's leader ({@link Housing}). Leaders hang from their head, or from a few forwarders below
+ * it, among which a {@link Dealer} spreads them. Heads hang from the root. Where they are too many
+ * they form levels, in which each chooses by rendezvous hashing, so that one site's coming or going
+ * moves almost no other.
  */
 public final class Shape {
   /** A level costs a round trip in every view change, and a child costs its parent an exchange. */
@@ -48,10 +49,9 @@ public final class Shape {
       return null;
     }
     List<Member> site = siteOf(isHead() ? parentOfSite(fan) : me());
-    int topFan = site.size() == roster.size() ? Dealer.NARROW_FAN : NARROW_HEAD_FAN;
-    Dealer dealer = new Dealer(site, fan != Fan.WIDE, topFan, loads, Rank::affinity);
+    Dealer dealer = dealerOf(site, fan, loads);
     if (!isHead()) {
-      return dealer.parentOf(me - roster.indexOf(site.getFirst()), loyalty);
+      return dealer.parentOf(me(), loyalty);
     }
     // The root keeps one far child, by which it knows the round trips to reckon with.
     return Rank.sameSite(roster.get(me - 1).rank(), root().rank())
@@ -63,10 +63,16 @@ public final class Shape {
     return me == 0 || !Rank.sameSite(roster.get(me - 1).rank(), me().rank());
   }
 
-  /** The members of this one's site that may be parents, the head first. */
+  /** The members of this one's site that may feed other machines, the head first. */
   public List<Member> forwarders(Fan fan) {
-    List<Member> site = siteOf(me());
-    return Dealer.forwardersAmong(site, fan != Fan.WIDE).stream().mapToObj(site::get).toList();
+    return dealerOf(siteOf(me()), fan, Loads.NONE).forwarders();
+  }
+
+  private Dealer dealerOf(List<Member> site, Fan fan, Loads loads) {
+    boolean narrow = fan != Fan.WIDE;
+    Housing housing = new Housing(site, narrow ? Dealer.NARROW_FAN : Dealer.WIDE_FAN);
+    int topFan = site.size() == roster.size() ? Dealer.NARROW_FAN : NARROW_HEAD_FAN;
+    return new Dealer(housing, narrow, topFan, loads, Rank::affinity);
   }
 
   private List<Member> siteOf(Member member) {
@@ -85,8 +91,8 @@ public final class Shape {
       return root();
     }
     return fan == Fan.NARROW && heads.size() > Dealer.NARROW_FAN + 1
-        ? new Dealer(heads, true, Dealer.NARROW_FAN, Loads.NONE, Rank::siteAffinity)
-            .parentOf(place, Loyalty.NONE)
+        ? new Dealer(new Housing(heads, 0), true, Dealer.NARROW_FAN, Loads.NONE, Rank::siteAffinity)
+            .parentOf(heads.get(place), Loyalty.NONE)
         : above(heads, place, other -> Rank.siteAffinity(rank, other));
   }
 

@@ -27,7 +27,7 @@ class DealerTest {
   }
 
   @Test
-  void noMachineHasTwoForwarders() {
+  void noMachineHasTwoParents() {
     assertThat(parents(valley, Fan.WIDE, busy(valley, 60)).values().stream().distinct())
         .hasSizeGreaterThan(6)
         .extracting(member -> member.machine().tag())
@@ -41,17 +41,43 @@ class DealerTest {
     assertThat(new Shape(roster, 0).forwarders(Fan.WIDE)).hasSize(10);
   }
 
-  @Test
-  void leavesTendToHangFromTheirOwnMachineIfItForwards() {
-    Roster roster = Roster.of(valley.members().stream().map(DealerTest::alike).toList());
-    Map<Member, Member> parents = parents(roster, Fan.WIDE, busy(roster, 60));
-    List<Member> leaves = new ArrayList<>(roster.members());
-    leaves.removeAll(new Shape(roster, 0).forwarders(Fan.WIDE));
+  @ParameterizedTest
+  @CsvSource({"WIDE, 30", "WIDE, 95", "NARROW, 60"})
+  void oneCopyEntersEachMachineButTheHeads(Fan fan, int percent) {
+    assertThat(fedFromOutside(parents(valley, fan, busy(valley, percent))))
+        .hasSize(11)
+        .extracting(member -> member.machine().tag())
+        .doesNotHaveDuplicates();
+  }
 
-    // By chance it would be a twelfth of them.
-    assertThat(leaves)
-        .filteredOn(leaf -> parents.get(leaf).machine().equals(leaf.machine()))
-        .hasSizeGreaterThan(leaves.size() / 3);
+  @Test
+  void aMachineWithMoreMembersThanOneParentCanFeedTakesFurtherCopies() {
+    Roster roster = onMachines(Crowd.of(1, 80), 40);
+    Map<Member, Member> parents = parents(roster, Fan.WIDE, Loads.NONE);
+
+    assertThat(fedFromOutside(parents)).hasSizeBetween(1, 5);
+    assertThat(parents.values().stream().collect(groupingBy(identity(), counting())).values())
+        .allMatch(children -> children <= 20);
+  }
+
+  @Test
+  void machinesThatAreEquallyBusyKeepTheTreeTwoDeep() {
+    Map<Member, Member> parents = parents(valley, Fan.WIDE, busy(valley, 70));
+
+    assertThat(valley.members()).allMatch(member -> depthOf(member, parents) <= 2);
+  }
+
+  @Test
+  void aFullHeadHandsWholeMachinesOn() {
+    Map<String, Integer> percents = new HashMap<>(busy(valley, 50).percents());
+    percents.put(valley.get(0).name(), 85);
+
+    Map<Member, Member> parents = parents(valley, Fan.WIDE, new Loads(percents));
+
+    assertThat(fedFromOutside(parents))
+        .hasSize(11)
+        .filteredOn(leader -> parents.get(leader).equals(valley.get(0)))
+        .hasSizeLessThan(5);
   }
 
   @Test
@@ -128,8 +154,10 @@ class DealerTest {
     return Roster.of(housed);
   }
 
-  private static Member alike(Member member) {
-    return member.on(new Machine(Machine.ORDINARY.grade(), member.machine().tag()));
+  private static List<Member> fedFromOutside(Map<Member, Member> parents) {
+    return parents.keySet().stream()
+        .filter(child -> parents.get(child).machine().tag() != child.machine().tag())
+        .toList();
   }
 
   private static Loads busy(Roster roster, int percent) {
