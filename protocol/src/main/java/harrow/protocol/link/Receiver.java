@@ -269,11 +269,8 @@ final class Receiver {
     }
     boolean down = reachability.isDown();
     long beganUs = down ? reachability.downSinceUs() : watch.detector.outageBeganUs();
-    long outageUs = watch.detector.onAnswered(nowUs, sentUs);
-    if (link.isWatched()) {
-      watch.health().onOutage(nowUs, outageUs);
-    }
-    if (link.speaksForSite() && (down || (link.isWatched() && outageUs > 0))) {
+    boolean froze = watch.onAnswered(sentUs);
+    if (link.speaksForSite() && (down || froze)) {
       links.nearHealth.onFreeze(nowUs, new Outage(nowUs - beganUs, nowUs));
     }
     if (link.poller.wasSuspect()) {

@@ -27,6 +27,9 @@ final class Watch {
   /** An end that has stalled may next stall for this many times as long. */
   private static final int STALL_GROWTH = 4;
 
+  /** An answer is allowed a cycle at each end, and one in which it waits for company. */
+  private static final int CYCLES_ALLOWED = 3;
+
   /** No view waits on a link that nobody watches, so it is given this many times as long. */
   private static final int UNWATCHED_PATIENCE = 4;
 
@@ -127,6 +130,19 @@ final class Watch {
     heartbeat.onEchoed(path.echoedUs());
     detector.onHeard(agenda.nowUs());
     detector.expectBeats(on && peerBeats() ? peerBeatUs : NEVER);
+  }
+
+  /**
+   * The peer has echoed what was sent at that time. Returns whether it was so late that a machine
+   * seems to have frozen. A busy end may overrun all that its rests are allowed once more, and that
+   * says nothing of any other machine (L9).
+   */
+  boolean onAnswered(long sentUs) {
+    long outageUs = detector.onAnswered(agenda.nowUs(), sentUs);
+    if (on) {
+      health().onOutage(agenda.nowUs(), outageUs);
+    }
+    return on && outageUs > CYCLES_ALLOWED * agenda.level().max(path.peerLevel()).cycleUs();
   }
 
   /** The peer has restarted. */

@@ -36,6 +36,11 @@ final class Preparation {
   /** To probe a member, invite it, and have it attach and report (T7, T9). */
   private static final int SEARCH_ROUND_TRIPS = 3;
 
+  /**
+   * The least that a verdict on a far peer takes (L7), and so the time that a search is sure of.
+   */
+  private static final long VERDICT_US = Promised.FADE_US + Promised.LONGEST_RTT_US / 2;
+
   /** How long a root may decide an early call. Members keep their leaves well beyond that. */
   private static final long USABLE_US = 3 * Promised.FADE_US;
 
@@ -45,6 +50,13 @@ final class Preparation {
    * More than the roots of all sides may call while a leaf is kept. Overflow forgets the oldest.
    */
   private static final int ATTEMPTS_REMEMBERED = 32;
+
+  /** An early call that has been neither taken nor declined. */
+  private record Unheeded(Channel from, Call call) {
+    void decline() {
+      new Decline(call.group(), call.attempt()).sendTo(from);
+    }
+  }
 
   private final Station station;
   private final String group;
@@ -60,9 +72,14 @@ final class Preparation {
 
   private final Attempts taken = new Attempts(ATTEMPTS_REMEMBERED);
   private @Nullable RollCall call;
+  private @Nullable Unheeded unheeded;
   private @Nullable Member answeredAs;
   private long calledUs;
   private long troubleUs = NEVER;
+
+  /** Since when this member has had no way to its view's sequencer. */
+  private long orphanedUs = NEVER;
+
   private long doubtedUs = LONG_AGO;
   private boolean warned;
 
@@ -92,18 +109,37 @@ final class Preparation {
   }
 
   private void onCall(Channel from, Call early) {
-    if (views.open() instanceof View view
-        && view.id() == early.heard().view()
-        && view.lists(from)
-        && way() == from
-        && early.depth() < TreeFrame.Place.MAX_DEPTH
-        && !early.audit()
-        && !taken.contains(early.attempt())
-        && heeded.take(station.nowUs())) {
+    if (unheeded != null) {
+      unheeded.decline();
+    }
+    unheeded = new Unheeded(from, early);
+    reviewUnheeded();
+  }
+
+  /**
+   * A call often comes from a backup just before that becomes the way, and is not made twice. So it
+   * is kept until it can be taken, or it is clear that it will not be.
+   */
+  private void reviewUnheeded() {
+    if (!(unheeded instanceof Unheeded(Channel from, Call early))) {
+      return;
+    }
+    boolean fit =
+        views.open() instanceof View view
+            && view.id() == early.heard().view()
+            && view.lists(from)
+            && early.depth() < TreeFrame.Place.MAX_DEPTH
+            && !early.audit()
+            && !taken.contains(early.attempt());
+    if (fit && way() != from && tree.isBackup(from)) {
+      return;
+    }
+    if (fit && way() == from && heeded.take(station.nowUs())) {
       begin(early, from);
     } else {
-      new Decline(group, early.attempt()).sendTo(from);
+      unheeded.decline();
     }
+    unheeded = null;
   }
 
   private void onDoubt(Channel from, Doubt doubt) {
@@ -152,6 +188,7 @@ final class Preparation {
   }
 
   void poll() {
+    reviewUnheeded();
     Channel up = way();
     if (call != null
         && (call.caller() == null
@@ -162,6 +199,7 @@ final class Preparation {
     if (!(views.open() instanceof View view)) {
       return;
     }
+    orphanedUs = up == null && !view.isSequencer() ? Math.min(orphanedUs, station.nowUs()) : NEVER;
     boolean troubled = isTroubled(view, up);
     if (up == null
         && (troubled || station.nowUs() - doubtedUs < Promised.FADE_US)
@@ -199,7 +237,7 @@ final class Preparation {
    * On longer paths, a way round the cut is often found only during the roll call that this saves.
    */
   private boolean isWorthwhile(View view) {
-    return view.stability().hasSlack() && SEARCH_ROUND_TRIPS * tree.spanUs() <= Promised.FADE_US;
+    return view.stability().hasSlack() && SEARCH_ROUND_TRIPS * tree.spanUs() <= VERDICT_US;
   }
 
   /** Whether this member has itself had cause for long enough to expect a smaller view. */
@@ -238,21 +276,36 @@ final class Preparation {
       }
     }
     current.passCallOn();
-    if (up != null
-        && up == current.caller()
-        && !up.isFlooded()
-        && !current.awaitsAnswers()
-        && !host.awaitsArrivals(false)
-        && !host.isSearching()) {
+    if (up == null || up != current.caller() || up.isFlooded() || current.awaitsAnswers()) {
+      return;
+    }
+    if (hasStray(view)) {
+      // The root then finds that its answers do not fit the tree, and calls in the ordinary way.
+      current.withdraw();
+      erase();
+    } else if (!host.awaitsArrivals(false) && !host.isSearching()) {
       answeredAs = host.me(station.contact());
       current.answer(up, null, answeredAs, views.holding());
       warned = false;
     }
   }
 
-  /** A member that attaches below one that has answered would be left out. */
+  /**
+   * Whether a child is listed here and does not hold this view, so only an ordinary call will do.
+   */
+  private boolean hasStray(View view) {
+    return tree.children().stream()
+        .anyMatch(child ->
+            view.lists(child.link)
+                && !isSuspect(child)
+                && (child.report == null || child.report.view() != view.id()));
+  }
+
+  /** A member of the view that attaches below one that has answered would be left out. */
   void onChildAdded(Channel child) {
     if (call != null
+        && views.open() instanceof View view
+        && view.lists(child)
         && answeredAs != null
         && !warned
         && call.sizeBelow(child) == 0
@@ -262,25 +315,38 @@ final class Preparation {
     }
   }
 
-  /** At a root: whether a further answer or verdict may yet make the early call fit. */
+  /** At a root: whether a further answer or verdict, or time, may yet let it decide early. */
   boolean isWorthWaitingFor(Report summary) {
     return ownCall(summary) instanceof RollCall own
-        && (own.awaitsAnswers() || tree.children().stream().anyMatch(Preparation::isSuspect));
+        && (own.awaitsAnswers()
+            || tree.children().stream().anyMatch(Preparation::isSuspect)
+            || mayBeFound());
   }
 
   /**
-   * At a root: the early call, if just those who are in the tree have answered it from this view.
+   * Whether the sequencer may still be searching for a way round to this member (T7, T9). It
+   * notices a crossing later. An ordinary call would be given up for its invitation, and a view
+   * cannot be.
+   */
+  private boolean mayBeFound() {
+    long searchUs = tree.spanUs() / 2 + SEARCH_ROUND_TRIPS * tree.spanUs();
+    return orphanedUs != NEVER && !station.agenda.due(orphanedUs + LASTING_US + searchUs);
+  }
+
+  /**
+   * At a root: the early call, if just those of this view who are in the tree have answered it.
+   * Newcomers have no part in it, and come in by the merge that follows.
    */
   @Nullable RollCall fitting(Report summary, View view) {
     return ownCall(summary) instanceof RollCall own
-            && summary.size() <= summary.covered().cardinality()
+            && !hasStray(view)
             && own.isAnsweredBy(view, summary.covered())
         ? own
         : null;
   }
 
   private @Nullable RollCall ownCall(Report summary) {
-    return call != null && call.caller() == null && summary.need() == TreeFrame.Need.NONE
+    return call != null && call.caller() == null && summary.need() != TreeFrame.Need.FROZEN
         ? call
         : null;
   }
@@ -304,6 +370,11 @@ final class Preparation {
     return calledUs;
   }
 
+  /** Whether this member is in an early call that its root may yet decide. */
+  boolean isUnderWay() {
+    return call != null && !station.agenda.due(calledUs + USABLE_US);
+  }
+
   @Nullable RollCall rollCall() {
     return call;
   }
@@ -320,8 +391,9 @@ final class Preparation {
   /** The view in which all this happened is over. */
   void reset() {
     erase();
+    unheeded = null;
     taken.clear();
-    troubleUs = NEVER;
+    troubleUs = orphanedUs = NEVER;
     doubtedUs = LONG_AGO;
   }
 }

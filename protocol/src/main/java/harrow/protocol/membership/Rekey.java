@@ -223,7 +223,7 @@ final class Rekey {
     List<Channel> children =
         tree.children().stream()
             .<Channel>map(child -> child.link)
-            .filter(link -> !probation.keepsWaiting(link))
+            .filter(link -> isCalled(link, call.cause(), call.heard()))
             .toList();
     long passOnUs = station.nowUs() + (calls.take(station.nowUs()) ? 0 : SECOND / CALLS_A_SECOND);
     Attempt attempt =
@@ -241,6 +241,19 @@ final class Rekey {
         phase instanceof Flushing flushing
             ? new CalledWhileFlushing(flushing, attempt)
             : new Collecting(attempt);
+  }
+
+  /**
+   * V26: no send is confirmed until a lost member is out of the view, and a newcomer may be cold or
+   * unvetted. So where a second view is cheap, the first does not wait for newcomers.
+   */
+  private boolean isCalled(Channel child, Cause cause, RollCallFrame.Heard heard) {
+    return !probation.keepsWaiting(child)
+        && !(cause == Cause.LOSS
+            && views.current() instanceof View view
+            && view.id() == heard.view()
+            && view.stability().hasSlack()
+            && !view.lists(child));
   }
 
   private Bases bases() {
@@ -282,7 +295,8 @@ final class Rekey {
   void childAdded(Channel child) {
     probation.onAttached(child);
     preparation.onChildAdded(child);
-    if (rollCall() instanceof RollCall current && !probation.keepsWaiting(child)) {
+    if (rollCall() instanceof RollCall current
+        && isCalled(child, current.cause(), current.heard())) {
       current.include(child, views.current() instanceof View view && view.lists(child));
     }
   }
@@ -515,6 +529,11 @@ final class Rekey {
 
   boolean isUnderWay() {
     return !(phase instanceof Idle);
+  }
+
+  /** Whether a view is being prepared (V21), whose install would come by the present edges. */
+  boolean isPreparing() {
+    return preparation.isUnderWay();
   }
 
   boolean isCollecting() {

@@ -354,8 +354,9 @@ final class Seat implements Surroundings {
     if (views.open() instanceof View open && register.hasOutgrown(open.roster().get(open.me()))) {
       views.end();
     }
-    overlay.selector.poll(
-        views.open() == null ? 0 : views.id(), rekey.isUnderWay(), rekey.isCollecting());
+    // A move that only improves the tree would spoil an early call (V21).
+    long calmView = views.open() == null || rekey.isPreparing() ? 0 : views.id();
+    overlay.selector.poll(calmView, rekey.isUnderWay(), rekey.isCollecting());
     overlay.flattener.poll(views.open() == null ? 0 : views.id(), rekey.isUnderWay());
     if (view != null) {
       attendance.poll(view);

@@ -59,6 +59,30 @@ class WatchTest {
         .isGreaterThan(Promised.SPLIT_US);
   }
 
+  /** One slow node had made every crash in its site take twice as long, for half a minute. */
+  @Test
+  void aBusyPeerThatIsSomewhatLateHasNotFrozen() {
+    assertThat(seemsFrozen(Level.IDLE, 600 * MS)).isTrue();
+    assertThat(seemsFrozen(Level.FULL, 600 * MS)).isFalse();
+    assertThat(seemsFrozen(Level.FULL, 1000 * MS)).isTrue();
+  }
+
+  private static boolean seemsFrozen(Level level, long lateUs) {
+    Agenda agenda = new Agenda(0);
+    Uplink uplink = new Uplink(0);
+    Path path = new Path(uplink);
+    path.onHandshake(0, MS, LONG_AGO, false);
+    Watch watch = new Watch(agenda, path, uplink, new NetworkHealth());
+    for (long nowUs = OLD_US; nowUs < OLD_US + lateUs; nowUs += MS) {
+      agenda.moveTo(nowUs);
+      path.onHeader(nowUs, saying(nowUs, level), false, LONG_AGO, 0);
+      watch.renew(MS);
+      watch.review(true);
+      watch.detector.onAsked(nowUs);
+    }
+    return watch.onAnswered(agenda.nowUs());
+  }
+
   private static long verdictUs(Level level, long ageUs) {
     return verdictUs(level, ageUs, new Uplink(0));
   }
