@@ -87,6 +87,7 @@ public final class Links {
 
   public final PacketTrains trains;
   public final WidthProbe widthProbe;
+  public final Queries queries;
   final HintQueue hints;
   final DialBacks dialBacks = new DialBacks(this);
   final NetworkHealth nearHealth = new NetworkHealth();
@@ -116,6 +117,7 @@ public final class Links {
     station.agenda.takeSlipFrom(uplink.slip::totalUs);
     trains = new PacketTrains(this);
     widthProbe = new WidthProbe(station.agenda);
+    queries = new Queries(this);
     hints = new HintQueue(station.agenda, uplink.hints);
     active = new ActiveLinks(station.agenda);
     keepAlive = new KeepAlive(this);
@@ -326,6 +328,7 @@ public final class Links {
         link.poller.expel();
       }
     }
+    queries.onRevocation();
   }
 
   private void expelOutranked() {
@@ -485,6 +488,7 @@ public final class Links {
       uplink.budget.controller.shareAmong(nearbyBut(null).size() + 1);
     }
     sessions.expire(nowUs);
+    queries.expire();
     peers.sweep(nowUs);
   }
 

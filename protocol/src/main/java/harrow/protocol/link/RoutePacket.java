@@ -11,7 +11,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What a session carries about routes, beside its link's packets (W1). None is sent twice. */
+/** What a session carries beside its link's packets (W1). None is sent twice. */
 public sealed interface RoutePacket {
   void write(Writer out);
 
@@ -21,6 +21,8 @@ public sealed interface RoutePacket {
       case 0 -> new Challenge(in.id(), in.flag(), in.list(Challenge.MAX_OFFERS, Reader::address));
       case 1 -> new Response(in.id());
       case Relayed.KIND -> new Relayed(in.id(), in.raw(in.remaining()));
+      case 3 -> new Query(in.id(), in.blob());
+      case 4 -> new Reply(in.id(), in.flag());
       default -> null;
     };
   }
@@ -45,6 +47,22 @@ public sealed interface RoutePacket {
     @Override
     public void write(Writer out) {
       out.u8(1).id(token);
+    }
+  }
+
+  /** R7: asks whether the peer's revocations have that digest too. */
+  record Query(long stamp, byte[] revocations) implements RoutePacket {
+    @Override
+    public void write(Writer out) {
+      out.u8(3).id(stamp).blob(revocations);
+    }
+  }
+
+  /** Returns a query's stamp. */
+  record Reply(long stamp, boolean agrees) implements RoutePacket {
+    @Override
+    public void write(Writer out) {
+      out.u8(4).id(stamp).flag(agrees);
     }
   }
 

@@ -122,6 +122,8 @@ final class SessionHost implements Sessions.Host {
       case null -> station.counters.count(Counter.UNKNOWN_SKIPPED);
       case RoutePacket.Challenge challenge -> link.receiver.onChallenge(session, from, challenge);
       case RoutePacket.Response response -> link.receiver.onResponse(from, response);
+      case RoutePacket.Query query -> links.queries.onQuery(link, session, query);
+      case RoutePacket.Reply reply -> links.queries.onReply(link, reply);
       case RoutePacket.Relayed relayed -> onRelayed(link, from, relayed);
     }
   }

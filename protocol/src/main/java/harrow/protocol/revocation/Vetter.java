@@ -31,7 +31,7 @@ import java.util.stream.Stream;
  */
 public final class Vetter implements Service, Vetting {
   /** A question counts if it left this long after the device turned up, which outlasts a fade. */
-  private static final long LAG_US = 2 * Promised.FADE_US;
+  static final long LAG_US = 2 * Promised.FADE_US;
 
   /** Devices that turn up this close together share their last question. */
   private static final long SHARED_US = Promised.FADE_US / 2;
@@ -39,11 +39,11 @@ public final class Vetter implements Service, Vetting {
   /** A revocation has this long to take effect, so an answer is good for as long. */
   private static final long FRESH_US = Promised.SPLIT_US;
 
-  /** For a handshake and a digest on a local network. */
-  private static final long LOCAL_US = Promised.FADE_US / 2;
-
   /** All of a site's nodes may be asking at once, and these dials share its uplink. */
   private static final int MOST_FAR_REMEMBERED = 3;
+
+  /** How many of them a narrow uplink has room for in all, while it carries a merge. */
+  private static final int MOST_FAR_IF_NARROW = 2 * MOST_FAR_REMEMBERED;
 
   private final Station station;
   private final Links links;
@@ -51,7 +51,7 @@ public final class Vetter implements Service, Vetting {
   private final Supplier<List<Address>> given;
   private final Supplier<List<Address>> remembered;
   private final Predicate<String> sharesView;
-  private final Runnable knock;
+  private final Questions questions;
 
   /** When each stream began with a digest. It brings any news for as long as it lasts (R1). */
   private final Map<Link, Long> subscribedUs = new HashMap<>();
@@ -61,7 +61,7 @@ public final class Vetter implements Service, Vetting {
   /** The addresses that have answered a dial, but not yet with a whole handshake, and when. */
   private final Map<Address, Long> delayedUs = new HashMap<>();
 
-  /** For those of them that may still need a dial, when the round began that probed them. */
+  /** For those of them that may still need a dial, when they were probed. */
   private final Map<Address, Long> probedUs = new LinkedHashMap<>();
 
   /** A merge deals with a device several times, and on a slow path those are seconds apart. */
@@ -100,7 +100,7 @@ public final class Vetter implements Service, Vetting {
     this.exchange = exchange;
     this.given = given;
     this.remembered = remembered;
-    this.knock = knock;
+    questions = new Questions(station, links, given, knock);
     polledUs = station.nowUs();
   }
 
@@ -165,8 +165,16 @@ public final class Vetter implements Service, Vetting {
   public void onDelay(Address dialled) {
     Link relayed = dialled.isRelayed() ? links.at(dialled) : null;
     Address peer = relayed != null ? relayed.contact().address() : dialled;
-    if (delayedUs.putIfAbsent(peer, station.nowUs()) == null && !isStale(roundUs)) {
-      probedUs.put(peer, roundUs);
+    Link link = links.at(peer);
+    if (link != null && hasAgreed(link, wokeUs)) {
+      return;
+    }
+    if (delayedUs.putIfAbsent(peer, station.nowUs()) == null
+        && link != null
+        && link.hasSession()
+        && !isStale(links.queries.askedUs(link))) {
+      probedUs.put(peer, station.nowUs());
+      link.probe();
     }
   }
 
@@ -236,6 +244,7 @@ public final class Vetter implements Service, Vetting {
         askForDigest(link);
       }
     }
+    boolean awaitsReplies = questions.query(unheard, sinceUs);
     long countsFromUs =
         Math.min(Math.max(arrivalOf(device, wasLost), awakeUs), sinceUs + FRESH_US) + LAG_US;
     if (!isAnswerComing(device, sinceUs)) {
@@ -249,14 +258,14 @@ public final class Vetter implements Service, Vetting {
       }
     }
     long nextUs = roundUs + LAG_US;
-    if (station.agenda.due(
+    if (!awaitsReplies && station.agenda.due(
         roundUs < countsFromUs ? Math.clamp(countsFromUs, roundUs + SHARED_US, nextUs) : nextUs)) {
       beginRound(unheard);
     }
     // A far peer that has answered makes room for the next, which need not wait for another round.
     for (Address peer : unheard) {
-      if (isWorthAskingEarly(peer) && askedInRound.add(peer)) {
-        ask(peer);
+      if (!awaitsReplies && questions.isWorthAskingEarly(peer) && askedInRound.add(peer)) {
+        questions.ask(peer);
       }
     }
     // Only the first round that counts for a device costs repeats.
@@ -264,36 +273,26 @@ public final class Vetter implements Service, Vetting {
         .filter(round -> round.askedUs >= countsFromUs)
         .findFirst()
         .filter(round -> round.takeRepeat(station.agenda))
-        .ifPresent(_ -> repeat(unheard));
+        .ifPresent(_ -> questions.repeat(unheard, delayedUs.keySet()));
     return false;
-  }
-
-  /** Any answer to these makes the device wait for the rest of the exchange. */
-  private void repeat(List<Address> unheard) {
-    knock.run();
-    for (Address peer : unheard) {
-      Link link = links.at(peer);
-      if (link != null && link.hasSession() && delayedUs.containsKey(peer)) {
-        link.probe();
-      } else if (link == null || !link.isLively() || link.isSilent()) {
-        links.hail(peer);
-      }
-    }
   }
 
   /** The peers that are worth asking. */
   private List<Address> unheardBut(Link device, long awakeUs) {
-    Predicate<Address> isUnheard =
+    Predicate<Address> isOutOfTouch =
         peer -> !station.isAt(peer) && links.at(peer) != device && !isHeard(peer, awakeUs);
+    Predicate<Address> hasNotAgreed =
+        peer -> !(links.at(peer) instanceof Link link && hasAgreed(link, awakeUs));
     Map<Boolean, List<Address>> byNearness =
         remembered.get().stream()
-            .filter(isUnheard)
+            .filter(isOutOfTouch)
             .collect(Collectors.partitioningBy(this::isNear));
     return Stream.of(
-            given.get().stream().filter(isUnheard),
+            given.get().stream().filter(isOutOfTouch),
             byNearness.getOrDefault(true, List.of()).stream(),
-            byNearness.getOrDefault(false, List.of()).stream().limit(MOST_FAR_REMEMBERED))
+            byNearness.getOrDefault(false, List.of()).stream().limit(links.budget().isNarrow() ? MOST_FAR_IF_NARROW : Long.MAX_VALUE).filter(hasNotAgreed).limit(MOST_FAR_REMEMBERED))
         .flatMap(peers -> peers)
+        .filter(hasNotAgreed)
         .distinct()
         .toList();
   }
@@ -315,6 +314,10 @@ public final class Vetter implements Service, Vetting {
         && (link.isRevoked()
             || isCurrent(link, awakeUs)
             || (awakeUs == LONG_AGO && sharesView.test(link.name())));
+  }
+
+  private boolean hasAgreed(Link link, long awakeUs) {
+    return links.queries.hasAgreed(link, awakeUs) && !exchange.awaits(link);
   }
 
   private boolean isCurrent(Link link, long awakeUs) {
@@ -374,73 +377,20 @@ public final class Vetter implements Service, Vetting {
   private boolean isStillDialled(Address peer) {
     return (given.get().contains(peer) || remembered.get().contains(peer))
         && !links.isInVain(peer)
-        && !(links.at(peer) instanceof Link link && (link.isLively() || link.isRevoked()));
+        && !(links.at(peer) instanceof Link link && (link.isLively() || link.isRevoked() || hasAgreed(link, wokeUs)));
   }
 
   private void beginRound(List<Address> unheard) {
     long nowUs = station.nowUs();
-    long knockUs = station.effects.localNetworks().isEmpty() ? 0 : LOCAL_US;
     roundUs = nowUs;
     rounds.removeIf(round -> isStale(round.askedUs));
-    rounds.add(
-        new Round(
-            nowUs,
-            unheard.stream().mapToLong(this::patienceUs).reduce(knockUs, Math::max),
-            unheard.stream().mapToLong(this::roundTripUs).reduce(knockUs / 2, Math::max)));
     if (station.isBriefed()) {
       // A joiner cannot look for its group meanwhile, so it must not give up on that.
       station.briefedUs = nowUs;
     }
-    knock.run();
+    rounds.add(questions.beginRound(unheard));
     askedInRound.clear();
     askedInRound.addAll(unheard);
-    unheard.forEach(this::ask);
-  }
-
-  /** A probe and a digest take two round trips, so on a slow path a round is no longer. */
-  private boolean isWorthAskingEarly(Address peer) {
-    return 2 * roundTripUs(peer) < LAG_US && !links.budget().isNarrow();
-  }
-
-  private void ask(Address peer) {
-    if (given.get().contains(peer)) {
-      links.guess(peer);
-      if (mayNeedTcp(peer)) {
-        links.dialOverTcp(peer);
-      }
-    } else if (links.at(peer) instanceof Link link) {
-      link.probeAtLeisure();
-    } else if (station.isOnLocalNetwork(peer) || links.budget().hasSpare()) {
-      links.guess(peer);
-    }
-  }
-
-  /** Its silence shows nothing if it is a relay, and UDP is blocked (W8). */
-  private boolean mayNeedTcp(Address peer) {
-    return station.effects.hasTcp()
-        && given.get().contains(peer)
-        && peer.isPublic()
-        && !station.isOnLocalNetwork(peer)
-        && (!(links.at(peer) instanceof Link link)
-            || (links.relays().contains(link) && link.isSilent()));
-  }
-
-  private long patienceUs(Address peer) {
-    if (mayNeedTcp(peer)) {
-      // The connection takes a round trip of its own.
-      return 2 * Promised.LONGEST_RTT_US + LOCAL_US;
-    }
-    if (links.at(peer) instanceof Link link && link.isMeasured()) {
-      return Math.min(2 * link.longRttUs(), Promised.LONGEST_RTT_US);
-    }
-    return station.isOnLocalNetwork(peer) ? LOCAL_US : Promised.LONGEST_RTT_US;
-  }
-
-  private long roundTripUs(Address peer) {
-    if (links.at(peer) instanceof Link link && link.isMeasured()) {
-      return Math.min(link.longRttUs(), Promised.LONGEST_RTT_US);
-    }
-    return station.isOnLocalNetwork(peer) ? LOCAL_US / 2 : Promised.LONGEST_RTT_US;
   }
 
   private void askForDigest(Link link) {
