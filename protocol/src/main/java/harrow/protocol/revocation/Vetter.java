@@ -258,8 +258,11 @@ public final class Vetter implements Service, Vetting {
       }
     }
     long nextUs = roundUs + LAG_US;
-    if (!awaitsReplies && station.agenda.due(
-        roundUs < countsFromUs ? Math.clamp(countsFromUs, roundUs + SHARED_US, nextUs) : nextUs)) {
+    if (!awaitsReplies
+        && station.agenda.due(
+            roundUs < countsFromUs
+                ? Math.clamp(countsFromUs, roundUs + SHARED_US, nextUs)
+                : nextUs)) {
       beginRound(unheard);
     }
     // A far peer that has answered makes room for the next, which need not wait for another round.
@@ -290,7 +293,10 @@ public final class Vetter implements Service, Vetting {
     return Stream.of(
             given.get().stream().filter(isOutOfTouch),
             byNearness.getOrDefault(true, List.of()).stream(),
-            byNearness.getOrDefault(false, List.of()).stream().limit(links.budget().isNarrow() ? MOST_FAR_IF_NARROW : Long.MAX_VALUE).filter(hasNotAgreed).limit(MOST_FAR_REMEMBERED))
+            byNearness.getOrDefault(false, List.of()).stream()
+                .limit(links.budget().isNarrow() ? MOST_FAR_IF_NARROW : Long.MAX_VALUE)
+                .filter(hasNotAgreed)
+                .limit(MOST_FAR_REMEMBERED))
         .flatMap(peers -> peers)
         .filter(hasNotAgreed)
         .distinct()
@@ -377,7 +383,8 @@ public final class Vetter implements Service, Vetting {
   private boolean isStillDialled(Address peer) {
     return (given.get().contains(peer) || remembered.get().contains(peer))
         && !links.isInVain(peer)
-        && !(links.at(peer) instanceof Link link && (link.isLively() || link.isRevoked() || hasAgreed(link, wokeUs)));
+        && !(links.at(peer) instanceof Link link
+            && (link.isLively() || link.isRevoked() || hasAgreed(link, wokeUs)));
   }
 
   private void beginRound(List<Address> unheard) {

@@ -57,7 +57,8 @@ class QueryTest {
     field.run(20 * SECOND);
     field.cut((one, other) -> away.contains(one) && others.contains(other));
     field.run(Promised.SPLIT_US);
-    all.forEach(each -> each.internals().links().budget().controller.adopt(each.clockUs(), 8000, each.clockUs()));
+    all.forEach(each ->
+        each.internals().links().budget().controller.adopt(each.clockUs(), 8000, each.clockUs()));
     long before = shedBy(all);
 
     field.heal();
