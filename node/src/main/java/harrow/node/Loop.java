@@ -90,7 +90,7 @@ final class Loop {
     // Clients get their deliveries before the protocol acknowledges them.
     clients.flush();
     long nextUs = switchboard.advance(nowUs);
-    udp.flush();
+    udp.endCycle();
     // Packets bear the time at which the cycle began, however much later they left.
     long sentUs = clock.nowUs();
     switchboard.protocol().heldUp(sentUs, sentUs - nowUs);

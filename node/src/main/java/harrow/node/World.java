@@ -43,6 +43,11 @@ record World(
   }
 
   @Override
+  public void burst(Runnable sends) {
+    udp.burst(sends);
+  }
+
+  @Override
   public boolean hasTcp() {
     return true;
   }

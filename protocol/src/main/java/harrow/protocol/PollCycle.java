@@ -82,7 +82,7 @@ final class PollCycle {
       tendedUs = steered ? Agenda.LONG_AGO : tendedUs;
     }
     hurried = changing || links.isStirred();
-    links.flush();
+    station.effects.burst(links::flush);
     if (station.checks.isSpent()) {
       // O11: the links have had their turn, so the work can go on.
       agenda.output();

@@ -46,6 +46,7 @@ public final class UdpPort implements Closeable {
   private final Receiver receiver;
   private final ByteBuffer out = ByteBuffer.allocateDirect(Protocol.MAX_DATAGRAM_BYTES);
   private final @Nullable NativeSender sender;
+  private final @Nullable BatchSender batch;
   private final UsualWay usualWay = new UsualWay();
   private final PacketTrain train = new PacketTrain(usualWay);
   private final ReturnPaths paths = new ReturnPaths(UdpPort::usualSource, UdpPort::nowUs);
@@ -59,6 +60,7 @@ public final class UdpPort implements Closeable {
   /** Without one, the listening channel sends too. */
   private @Nullable SendingSocket outlet;
 
+  private boolean bursting;
   private int drained;
   private long emptiedUs;
 
@@ -90,9 +92,11 @@ public final class UdpPort implements Closeable {
                 + e.getMessage());
       }
       sender = new NativeSender(outlet == null ? socket.get() : outlet.descriptor);
+      batch = new BatchSender(usualWay);
     } else {
       overflows = null;
       sender = null;
+      batch = null;
     }
     if (everywhere && receiver instanceof BatchReceiver batches) {
       batches.report(paths);
@@ -178,7 +182,17 @@ public final class UdpPort implements Closeable {
     return drained > MAX_DATAGRAMS_A_CYCLE / 8;
   }
 
-  /** A long datagram may wait for others to the same peer, until {@link #flush}. */
+  /** What that sends may wait for the rest of it, and has left when this returns. */
+  public void burst(Runnable sends) {
+    bursting = true;
+    sends.run();
+    bursting = false;
+    train.flush();
+    if (batch != null) {
+      batch.flush();
+    }
+  }
+
   public void send(Address to, byte[] bytes, int length) {
     ReturnPaths.Path path = everywhere ? paths.to(to) : null;
     if (path != null
@@ -198,8 +212,10 @@ public final class UdpPort implements Closeable {
       }
     } else if (Knocker.isKnock(bytes, length)) {
       broadcast(to, bytes, length);
-    } else if (SEGMENTS) {
+    } else if (bursting && SEGMENTS) {
       train.add(to, bytes, length);
+    } else if (bursting && batch != null) {
+      batch.add(to, bytes, length);
     } else {
       usualWay.send(to, bytes, 0, length);
     }
@@ -230,8 +246,7 @@ public final class UdpPort implements Closeable {
     }
   }
 
-  public void flush() {
-    train.flush();
+  public void endCycle() {
     echoes.onCycleEnd();
   }
 
@@ -241,7 +256,7 @@ public final class UdpPort implements Closeable {
   }
 
   /** Leaves the source and the route to the kernel. */
-  private final class UsualWay implements PacketTrain.Exit {
+  private final class UsualWay implements PacketTrain.Exit, BatchSender.Exit {
     @Override
     public void send(Address to, byte[] bytes, int offset, int length) {
       // The channel is slower, but it can tell why the kernel refuses.
@@ -249,6 +264,17 @@ public final class UdpPort implements Closeable {
         out.clear().put(bytes, offset, length).flip();
         transmit(to, 0);
       }
+    }
+
+    @Override
+    public int socket() {
+      return openSender() instanceof NativeSender open ? open.socket() : -1;
+    }
+
+    @Override
+    public void refused(Address to, byte[] datagram, int length) {
+      out.clear().put(datagram, 0, length).flip();
+      transmit(to, 0);
     }
 
     @Override

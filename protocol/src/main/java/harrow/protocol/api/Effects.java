@@ -7,6 +7,11 @@ public interface Effects {
   /** Sends a datagram. The array is reused as soon as this returns. */
   void transmit(Address to, byte[] datagram, int length);
 
+  /** Runs work that only makes datagrams, which may then leave together as it ends (L14). */
+  default void burst(Runnable sends) {
+    sends.run();
+  }
+
   /** Whether {@link #transmit} also takes TCP addresses, and connects to them (W8). */
   default boolean hasTcp() {
     return false;
