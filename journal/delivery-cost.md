@@ -1,8 +1,7 @@
 # What a delivery costs
 
 **The problem.** Each member opens, hashes, tags and writes out every message of its groups, wherever the forwarders are placed. We wanted that cheap. It fell by about a fifth,
-from 14.4 to 11.2% of a node, and is still nearly four times its roofline. Those figures include `dev/alternatives/native-memmove.patch`, which is not in the build yet:
-it passes the build's audit, and ran these measurements, but the tests of real processes have not run on it. The gain without it was not measured.
+from 14.4 to 11.2% of a node, and is still nearly four times its roofline. Those figures include copying by `memmove`, which came into the build [later](node-runtime.md).
 
 ## The measure
 

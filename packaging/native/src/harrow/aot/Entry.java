@@ -25,6 +25,9 @@ public final class Entry {
     for (; verb < args.length && args[verb].startsWith("-"); verb++) {
       apply(args[verb]);
     }
+    if (verb < args.length && args[verb].equals("node")) {
+      HugeHeap.keep();
+    }
     // This installs the handlers of signals, without which a client that hangs up kills the node.
     VMRuntime.initialize();
     Main.main(Arrays.copyOfRange(args, verb, args.length));

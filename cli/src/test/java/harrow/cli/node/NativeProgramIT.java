@@ -2,6 +2,7 @@ package harrow.cli.node;
 
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import harrow.cli.node.Machine.Device;
 import harrow.cli.node.Machine.Ended;
@@ -81,6 +82,16 @@ class NativeProgramIT {
 
     assertThat(ana.connect().join().awaitMembers(1).get("key_id").asText()).isNotEqualTo(key);
     assertThat(firstMapping(ana)).isNotEqualTo(address);
+  }
+
+  @Test
+  void aNodeAsksForHugePagesForItsHeap() throws Exception {
+    assumeTrue(Files.exists(Path.of("/sys/kernel/mm/transparent_hugepage")));
+    Device ana = machine.device("ana").start();
+    ana.connect().join().awaitMembers(1);
+
+    assertThat(Files.readAllLines(Path.of("/proc/" + ana.process.pid() + "/smaps")))
+        .anyMatch(line -> line.startsWith("VmFlags: rd wr") && line.contains(" hg"));
   }
 
   @Test

@@ -70,7 +70,8 @@ final class BatchSender {
       next +=
           Math.max(
               0,
-              Downcall.invoke(sendmmsg, exit.socket(), header, count - next, Linux.MSG_DONTWAIT, 0));
+              Downcall.invoke(
+                  sendmmsg, exit.socket(), header, count - next, Linux.MSG_DONTWAIT, 0));
       if (next < count) {
         handBack(next);
       }
