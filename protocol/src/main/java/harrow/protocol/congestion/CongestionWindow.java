@@ -26,16 +26,26 @@ public final class CongestionWindow {
   private double loss;
   private long congestedUs = LONG_AGO;
   private long decreasedUs = LONG_AGO;
+  private Queue latest = Queue.NONE;
+
+  /** What a packet's delay says of the path. */
+  public enum Queue {
+    NONE,
+    /** It may be a stall. The window heeds it, but forgets it with the next packet on time. */
+    POSSIBLE,
+    PROVEN
+  }
 
   /** What one acknowledgement showed. Arrivals and losses are counted in packets. */
   public record Sample(
-      long rttUs, int inFlightBytes, int arrivedBytes, int arrived, int lost, boolean queueing) {}
+      long rttUs, int inFlightBytes, int arrivedBytes, int arrived, int lost, Queue queue) {}
 
   public void onAcknowledgement(long nowUs, Sample sample) {
     int settled = sample.arrived + sample.lost;
     loss += (sample.lost - loss * settled) * LOSS_WEIGHT / Math.max(1, settled * LOSS_WEIGHT);
-    if (sample.queueing || (sample.lost > 0 && isLossy())) {
-      congestedUs = nowUs;
+    latest = sample.lost > 0 && isLossy() ? Queue.PROVEN : sample.queue;
+    if (latest != Queue.NONE) {
+      congestedUs = latest == Queue.PROVEN ? nowUs : congestedUs;
       // A link that has little in flight did not cause the queue, and would gain nothing.
       if (nowUs - decreasedUs > sample.rttUs && sample.inFlightBytes > MIN_BYTES) {
         decreasedUs = nowUs;
@@ -51,7 +61,7 @@ public final class CongestionWindow {
 
   /** Whether the path has shown no congestion for as long as a heal may take. */
   public boolean isCalm(long nowUs) {
-    return nowUs - congestedUs > Promised.HEAL_US;
+    return latest != Queue.POSSIBLE && nowUs - congestedUs > Promised.HEAL_US;
   }
 
   /** Whether the path loses far more than a radio does. */

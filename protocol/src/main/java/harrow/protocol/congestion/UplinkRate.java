@@ -13,6 +13,8 @@ public record UplinkRate(double bytesPerSecond, Source source) {
    */
   public static final UplinkRate OF_A_RELAY = declared(12_500_000);
 
+  private static final int AMPLE_RATE = 250_000;
+
   public enum Source {
     UNKNOWN,
     /** An earlier run of this node measured it. */
@@ -29,7 +31,12 @@ public record UplinkRate(double bytesPerSecond, Source source) {
 
   /** Whether it carries 2 Mbit/s, beside which the protocol's own packets hardly count. */
   public boolean isAmple() {
-    return bytesPerSecond >= 250_000;
+    return bytesPerSecond >= AMPLE_RATE;
+  }
+
+  /** The same of a known rate, which is half of what an uplink has been measured at (L18). */
+  public static boolean isAmple(double knownRate) {
+    return 2 * knownRate >= AMPLE_RATE;
   }
 
   public boolean isKnown() {

@@ -6,8 +6,11 @@ import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.protocol.congestion.Budget;
 import harrow.protocol.congestion.CongestionWindow;
+import harrow.protocol.congestion.CongestionWindow.Queue;
 import harrow.protocol.congestion.SlowStart;
+import harrow.protocol.congestion.StandingQueue;
 import harrow.protocol.congestion.UplinkController;
+import harrow.protocol.congestion.UplinkRate;
 import harrow.protocol.path.PathEstimator;
 import harrow.protocol.path.PathMtu;
 import harrow.protocol.station.Agenda;
@@ -19,9 +22,6 @@ import harrow.protocol.station.Promised;
  * and size to the estimator and the congestion controllers.
  */
 final class Path implements Outbound.Fates {
-  /** How long a fault can keep packets waiting on a machine whose nodes all rekey at once. */
-  private static final long BURST_US = Promised.FADE_US / 2;
-
   private static final long ECHO_LIFE_US = 60 * SECOND;
 
   /** An echo shows that one packet arrived. No more than this many before it are presumed to. */
@@ -42,6 +42,7 @@ final class Path implements Outbound.Fates {
   Distance distance = new Distance();
 
   private final Transit transit = new Transit();
+  private final StandingQueue standing = new StandingQueue();
   private final Uplink uplink;
   private PathEstimator estimator = new PathEstimator();
   private StarvedWindow starvedWindow = new StarvedWindow();
@@ -60,6 +61,9 @@ final class Path implements Outbound.Fates {
 
   /** Whether the newest echo was a sample. If not, the estimator's queue is an old one. */
   private boolean timed;
+
+  /** The part of that sample's queue that neither end has owned up to. */
+  private long delayUs;
 
   private int arrived;
   private int arrivedBytes;
@@ -175,6 +179,8 @@ final class Path implements Outbound.Fates {
     }
     clockOffset = clockOffset == Header.NONE ? offset & ~1 : clockOffset;
     estimator.onEcho(nowUs, sampleUs, backUs(offset));
+    delayUs = Math.max(0, Math.min(estimator.queueUs(), transitUs - estimator.minRttUs()));
+    standing.onSample(sentUs, delayUs);
     if (!bystander) {
       peerClock.onEcho(nowUs, offset, sampleUs);
     }
@@ -255,7 +261,7 @@ final class Path implements Outbound.Fates {
               arrivedBytes,
               packetsArrived,
               packetsLost,
-              isQueueing()));
+              queue()));
       distance.onReceipt(nowUs, isFull());
     }
     if (measuresUplink()) {
@@ -270,23 +276,24 @@ final class Path implements Outbound.Fates {
   }
 
   /** The window is the second line of defence, so it bears half as much again as the uplink. */
-  private boolean isQueueing() {
+  private Queue queue() {
     double thinner = Math.min(controller().capacity(), peerRate());
-    return timed && networkQueueUs() > UplinkController.queueLimitUs(thinner) * 3 / 2;
+    return timed && delayUs > UplinkController.queueLimitUs(thinner) * 3 / 2 ? cause() : Queue.NONE;
   }
 
   /**
-   * L11. Between uplinks that have met no limit, a short delay on the way to a busy peer is more
-   * likely a wait for a processor.
+   * L11. A thin link queues for seconds if it is overrun for a moment, so there the first delay
+   * counts. On a wide one that is more likely a stall, and a busy peer's stalls follow each other.
    */
-  private long networkQueueUs() {
-    boolean isExcused =
-        isFar()
-            && peerLevel() != Level.IDLE
-            && peerGapUs() == 0
-            && !controller().isLimited()
-            && controller().uplinkRate().isAmple();
-    return Math.max(0, estimator.queueUs() - (isExcused ? BURST_US : 0));
+  private Queue cause() {
+    boolean isWide =
+        !isFar() || (controller().uplinkRate().isAmple() && UplinkRate.isAmple(peerRate()));
+    if (standing.stands()) {
+      return Queue.PROVEN;
+    } else if (peerLevel() == Level.IDLE) {
+      return !isWide || standing.outlastsOneStall() ? Queue.PROVEN : Queue.POSSIBLE;
+    }
+    return !isWide && (peerGapUs() > 0 || controller().isLimited()) ? Queue.PROVEN : Queue.NONE;
   }
 
   private void reportQueue(long nowUs, long sentUs, long queueUs) {
@@ -300,7 +307,7 @@ final class Path implements Outbound.Fates {
 
   /** L15: whether a queue on this path counts for nothing until other links show it too. */
   boolean needsSecondOpinion() {
-    return contradicted && isQueueing();
+    return contradicted && queue() == Queue.PROVEN;
   }
 
   private void report(long nowUs) {
@@ -313,8 +320,8 @@ final class Path implements Outbound.Fates {
       reportedUs = echoedUs;
       slowStart.update(nowUs);
       if (timed) {
-        slowStart.onQueue(nowUs, echoedUs, networkQueueUs(), peerShownRate(), means.expected());
-        reportQueue(nowUs, echoedUs, networkQueueUs());
+        slowStart.onQueue(nowUs, echoedUs, delayUs, peerShownRate(), means.expected());
+        reportQueue(nowUs, echoedUs, cause() == Queue.PROVEN ? delayUs : 0);
       }
       int settled = arrivedSinceReport + lostSinceReport;
       // An idle link has no chunks to lose, but its heartbeat has come back.

@@ -65,6 +65,7 @@ public final class Admission {
   private long ceiling;
 
   private long overshotUs = LONG_AGO;
+  private boolean isWayUpClear;
 
   public Admission(Agenda agenda) {
     this.agenda = agenda;
@@ -138,9 +139,20 @@ public final class Admission {
     }
   }
 
+  /** Whether this member's links show that its way up has room. */
+  void setWayUpClear(boolean on) {
+    isWayUpClear = on;
+  }
+
+  /**
+   * A crash or a cut makes messages late too, and a smaller window would only prolong the backlog
+   * that it leaves. So lateness counts only where a link has shown that it is full.
+   */
   private void overshoot(long carried) {
-    ceiling = Math.max(LEAST_CEILING, carried);
-    overshotUs = agenda.nowUs();
+    if (!isWayUpClear) {
+      ceiling = Math.max(LEAST_CEILING, carried);
+      overshotUs = agenda.nowUs();
+    }
   }
 
   private boolean hasOvershot() {

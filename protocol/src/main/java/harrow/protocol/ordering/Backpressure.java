@@ -37,6 +37,12 @@ record Backpressure(Links links, Spreader spreader, Followers followers) {
     return (parent != null && parent.isCongested()) || isCongested() || spreader.isUplinkLimited();
   }
 
+  /** Whether this site's uplink is thin, and it or the link to the parent has lately been full. */
+  boolean isWayUpFull(@Nullable Link parent) {
+    return (spreader.isUplinkLimited() || (parent != null && parent.isCongested()))
+        && !links.budget().uplinkRate().isAmple();
+  }
+
   /** Whether bulk must leave the room that there is to something that ranks above it. */
   boolean isClaimed() {
     return followers.anyLink(Link::isClaimed);

@@ -197,6 +197,7 @@ final class Flow {
 
   /** Without a parent, what waits to go up is dropped. */
   void sendUp(@Nullable Link parent, boolean hurried) {
+    admission.setWayUpClear(!backpressure.isWayUpFull(parent));
     if (upward.send(view, parent, hurried)) {
       onSlowed();
     }
@@ -222,8 +223,8 @@ final class Flow {
       appetite = Math.min(appetite, limit.weightBesideKeys() - unacknowledged);
     }
     // No link of this member's feels a site that hangs from one of its neighbours.
-    boolean blind = hasUntriedSite && !followers.anyLink(Link::isFar);
-    boolean untried = followsUnsettled && (hasUntriedSite || !limit.isAmple());
+    boolean blind = hasUntriedSite && !followers.anyLink(Link::isFar) && !stability.hasSlack();
+    boolean untried = followsUnsettled && !limit.isAmple();
     if ((untried || blind) && !isLocal()) {
       appetite = Math.min(appetite, FIRST_WEIGHT + 2 * log.acknowledgedWeight() - log.carried());
     }

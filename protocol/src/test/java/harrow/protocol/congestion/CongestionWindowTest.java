@@ -5,6 +5,7 @@ import static harrow.protocol.station.Agenda.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import harrow.protocol.congestion.CongestionWindow.Queue;
 import harrow.protocol.station.Promised;
 import org.junit.jupiter.api.Test;
 
@@ -120,6 +121,11 @@ class CongestionWindowTest {
     window.onAcknowledgement(
         nowUs,
         new CongestionWindow.Sample(
-            RTT_US, inFlightBytes, arrived * PACKET_BYTES, arrived, lost, queueing));
+            RTT_US,
+            inFlightBytes,
+            arrived * PACKET_BYTES,
+            arrived,
+            lost,
+            queueing ? Queue.PROVEN : Queue.NONE));
   }
 }

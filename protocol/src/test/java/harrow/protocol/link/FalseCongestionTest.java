@@ -10,6 +10,7 @@ import harrow.protocol.network.Network.Weather;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** L11 and L12: what a busy node on an ample network must not take for congestion. */
 class FalseCongestionTest {
@@ -47,6 +48,24 @@ class FalseCongestionTest {
     talk(SECOND);
 
     assertThat(pair.ann.isCongested()).isEqualTo(congested);
+  }
+
+  /** The network holds all packets until the same moment, as a tunnel does that lacks its core. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStallOnAWidePathIsNoQueue(boolean busy) {
+    bobIsBusy = busy;
+    talk(5 * SECOND);
+    for (int stall = 0; stall < 3; stall++) {
+      for (long leftUs = 400 * MS; leftUs >= 0; leftUs -= 20 * MS) {
+        pair.network.set(Weather.calm(40 * MS + leftUs));
+        pair.ann.sendMessage(++sent, 1000);
+        talk(20 * MS);
+      }
+      talk(SECOND);
+    }
+
+    assertThat(pair.ann.isCongested()).isFalse();
   }
 
   private void talk(long forUs) {

@@ -94,6 +94,18 @@ class AdmissionTest {
     assertThat(admission.admits(PATIENT, 0, 21_000)).isFalse();
   }
 
+  /** A crash on the way up left all that it had sealed unnumbered. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aViewThatNumberedNothingLowersItsWindowOnlyIfALinkIsFull(boolean clear) {
+    admission.onEntry(400, true);
+    admission.setWayUpClear(clear);
+
+    admission.onViewEnded(0, 40_000, -2 * SECOND);
+
+    assertThat(admission.admits(PATIENT, 0, 40_000)).isEqualTo(clear);
+  }
+
   /** B170: a bulk message was starved by a flood, which is over. More are held behind it. */
   @ParameterizedTest
   @ValueSource(ints = {8, 20})
