@@ -20,6 +20,11 @@ public record Network(Links links, List<Cut> cuts, Placement placement) {
         && placement.haveLink(placement.siteOf(node), placement.siteOf(other));
   }
 
+  /** Whether they can reach each other, and any third node finds them the same. */
+  public boolean alike(int node, int other) {
+    return placement.siteOf(node) == placement.siteOf(other) && reaches(node, other);
+  }
+
   /** Whether the cuts let packets pass in this one direction. */
   public boolean reaches(int fromNode, int toNode) {
     for (int i = 0; i < cuts.size(); i++) {

@@ -132,7 +132,7 @@ public final class Epoch {
     return !Arrays.equals(up, up(group, next))
         || differs(situation.longPaused(), next.longPaused())
         || differs(situation.stalled(), next.stalled())
-        || anyPair(involved, (one, other) -> situation.grade(one, other) != next.grade(one, other))
+        || regraded(involved, next)
         || relinked(involved, next.lasting())
         || lasting().placement().readdresses(next.lasting().placement(), involved)
         || touchedByRelays(group, next);
@@ -167,10 +167,17 @@ public final class Epoch {
     return Arrays.stream(up).anyMatch(node -> before.get(node) != after.get(node));
   }
 
+  private boolean regraded(int[] nodes, Situation next) {
+    return !(situation.network().links().equals(next.network().links())
+            && situation.uplinks().equals(next.uplinks()))
+        && anyPair(nodes, (one, other) -> situation.grade(one, other) != next.grade(one, other));
+  }
+
   private boolean relinked(int[] nodes, Network next) {
     if (!situation.lasting().cuts().equals(next.cuts())) {
-      for (int from : nodes) {
-        for (int to : nodes) {
+      int[] samples = oneOfEachKind(nodes, next);
+      for (int from : samples) {
+        for (int to : samples) {
           if (situation.lasting().reaches(from, to) != next.reaches(from, to)) {
             return true;
           }
@@ -178,6 +185,17 @@ public final class Epoch {
       }
     }
     return false;
+  }
+
+  /** A kind may be sampled twice. Every pair of a large group would take a lab's whole core. */
+  private int[] oneOfEachKind(int[] nodes, Network next) {
+    return IntStream.range(0, nodes.length)
+        .filter(at ->
+            at == 0
+                || !lasting().alike(nodes[at - 1], nodes[at])
+                || !next.alike(nodes[at - 1], nodes[at]))
+        .map(at -> nodes[at])
+        .toArray();
   }
 
   private boolean reads(int node) {

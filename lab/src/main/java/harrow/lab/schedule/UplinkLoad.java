@@ -8,6 +8,7 @@ import harrow.lab.plan.Plan;
 import harrow.lab.plan.Zipf;
 import harrow.lab.scenario.Scenario;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.OptionalDouble;
 import java.util.stream.IntStream;
@@ -28,6 +29,9 @@ public record UplinkLoad(Grade grade, long messageUs) {
       List<Demand> demands,
       List<BitSet> members,
       long atUs) {
+    if (IntStream.range(0, plan.sites().size()).allMatch(s -> links.uplinkKbitS(s).isEmpty())) {
+      return Collections.nCopies(plan.sites().size(), UNCAPPED);
+    }
     List<int[]> sitesOfGroup =
         members.stream()
             .map(nodes -> nodes.stream().map(placement::siteOf).distinct().toArray())
