@@ -496,18 +496,14 @@ public final class Engine implements Protocol {
 
   @Override
   public Status status(long nowUs) {
-    return statusOf(nowUs, groups.all());
+    return status(nowUs, true, true);
   }
 
   @Override
-  public Status statusWithoutGroups(long nowUs) {
-    return statusOf(nowUs, List.of());
-  }
-
-  private Status statusOf(long nowUs, List<Group> shown) {
+  public Status status(long nowUs, boolean withGroups, boolean withPeers) {
     moveTo(nowUs);
     return new StatusReport(station, links, groups, directory, probes, persistence)
-        .gather(shown, dispatcher.revocations.informed(), registrar.overruled());
+        .gather(withGroups, withPeers, dispatcher.revocations.informed(), registrar.overruled());
   }
 
   private void moveTo(long nowUs) {

@@ -24,15 +24,13 @@ record StatusReport(
     Probes probes,
     Persistence persistence) {
   /** The informed are the peers that are known to have this node's revocations. */
-  Status gather(List<Group> shown, List<String> informed, List<String> overruled) {
+  Status gather(
+      boolean withGroups, boolean withPeers, List<String> informed, List<String> overruled) {
     UplinkController uplink = links.budget().controller;
     return new Status(
         new Status.Site(station.contact().site(), (long) uplink.capacity(), uplink.isLimited()),
-        shown.stream().map(Group::status).toList(),
-        Stream.concat(
-                links.status().stream().filter(peer -> !hasMoved(peer) && !isSpare(peer)),
-                probes.aliases().stream())
-            .toList(),
+        withGroups ? groups.all().stream().map(Group::status).toList() : List.of(),
+        withPeers ? peers() : List.of(),
         directory.given(),
         station.twins.names(station.nowUs()),
         station.revocations.names(),
@@ -41,6 +39,13 @@ record StatusReport(
         informed,
         station.counters.snapshot(),
         overruled);
+  }
+
+  private List<Status.Peer> peers() {
+    return Stream.concat(
+            links.status().stream().filter(peer -> !hasMoved(peer) && !isSpare(peer)),
+            probes.aliases().stream())
+        .toList();
   }
 
   /** Whether it is only another address of a name whose peer answers. */

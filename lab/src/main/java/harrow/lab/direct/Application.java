@@ -131,7 +131,7 @@ public final class Application {
     statusesToMark = Math.max(0, statusesToMark - 1);
     if (connection != null && measuring) {
       readings.read(counters);
-      peers = peerCount;
+      peers = peerCount > 0 ? peerCount : peers;
     }
   }
 
@@ -195,7 +195,7 @@ public final class Application {
   synchronized void measure(long nowUs) {
     measuring = true;
     statusDueUs = nowUs;
-    askIfDue(nowUs);
+    ask(true);
   }
 
   synchronized void tick(long nowUs) {
@@ -229,7 +229,7 @@ public final class Application {
   /** Asks for the status, since its answer queues behind all that the node has to tell. */
   synchronized void mark(long nowUs) {
     statusDueUs = nowUs;
-    askIfDue(nowUs);
+    ask(true);
     statusesToMark = statusesOwed;
   }
 
@@ -265,10 +265,17 @@ public final class Application {
   }
 
   private void askIfDue(long nowUs) {
-    if (connection != null && statusDueUs <= nowUs) {
+    if (statusDueUs <= nowUs) {
+      ask(false);
+    }
+  }
+
+  /** A list of a thousand peers after every view would cost the node more than the view. */
+  private void ask(boolean withPeers) {
+    if (connection != null) {
       statusDueUs = Long.MAX_VALUE;
       statusesOwed++;
-      connection.status();
+      connection.status(withPeers);
     }
   }
 

@@ -12,5 +12,5 @@ public interface Connection {
   void send(String group, long ref, byte[] payload, Handling handling);
 
   /** Asks for the node's status, to be handed to the application. */
-  void status();
+  void status(boolean withPeers);
 }

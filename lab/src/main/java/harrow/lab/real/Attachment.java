@@ -85,8 +85,8 @@ final class Attachment implements Connection {
   }
 
   @Override
-  public void status() {
-    write("{\"op\":\"status\",\"groups\":false}\n");
+  public void status(boolean withPeers) {
+    write("{\"op\":\"status\",\"groups\":false,\"peers\":" + withPeers + "}\n");
   }
 
   void acknowledge(String group, String id) {

@@ -81,8 +81,8 @@ final class ClientSocket implements Connection, Outlet {
   }
 
   @Override
-  public void status() {
-    request(new Request.Status(false));
+  public void status(boolean withPeers) {
+    request(new Request.Status(false, withPeers));
   }
 
   @Override

@@ -102,7 +102,7 @@ final class Play implements Stage {
               }
 
               @Override
-              public void status() {}
+              public void status(boolean withPeers) {}
             });
     return this;
   }

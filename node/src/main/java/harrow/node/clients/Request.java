@@ -95,7 +95,7 @@ public sealed interface Request {
   record ForStore(StoreRequest request) implements Request {}
 
   /** The groups' lists of members are most of what an answer costs. */
-  record Status(boolean withGroups) implements Request {}
+  record Status(boolean withGroups, boolean withPeers) implements Request {}
 
   record Revoke(byte[] statement) implements Request {}
 

@@ -143,7 +143,7 @@ public final class Switchboard {
       case Request.ForStore _ ->
           session.tell(new Notice.Rejected("this node has no store", null, null));
       case Request.Resign resign -> resign(nowUs, session, resign);
-      case Request.Status(boolean withGroups) -> report(nowUs, session, withGroups);
+      case Request.Status asked -> report(nowUs, session, asked);
       case Request.Revoke revoke -> revoke(nowUs, session, revoke.statement());
       case Request.Reload reload -> reload(session, reload.ref());
       case Request.Probe probe -> probe(nowUs, session, probe);
@@ -176,10 +176,9 @@ public final class Switchboard {
     return shutdown.isOver();
   }
 
-  private void report(long nowUs, Session session, boolean withGroups) {
+  private void report(long nowUs, Session session, Request.Status asked) {
     Notice report =
-        new Notice.Report(
-            withGroups ? protocol.status(nowUs) : protocol.statusWithoutGroups(nowUs), stores());
+        new Notice.Report(protocol.status(nowUs, asked.withGroups(), asked.withPeers()), stores());
     String noRoom = "the node has no room for the status, since its clients have left much unread";
     session.tell(session.canHold(report) ? report : new Notice.Rejected(noRoom, null, null));
   }

@@ -34,7 +34,7 @@ enum Op {
   BELONG("group"),
   BELONGS("group"),
   RESIGN("group"),
-  STATUS("groups"),
+  STATUS("groups peers"),
   RELOAD(""),
   REVOKE("data"),
   PROBE("address");

@@ -138,7 +138,10 @@ public final class RequestParser {
       case WATCH -> new Request.ForStore(new StoreRequest.Watch(group()));
       case CLAIM -> new Request.ForStore(new StoreParser(this).claim());
       case RELEASE -> new Request.ForStore(new StoreParser(this).release());
-      case STATUS -> new Request.Status(!fields.containsKey("groups") || flag("groups"));
+      case STATUS ->
+          new Request.Status(
+              !fields.containsKey("groups") || flag("groups"),
+              !fields.containsKey("peers") || flag("peers"));
       case REVOKE -> new Request.Revoke(data());
       case RELOAD -> new Request.Reload(fields.containsKey("ref") ? ref() : null);
       case PROBE -> new Request.Probe(Addresses.parse(string("address")));

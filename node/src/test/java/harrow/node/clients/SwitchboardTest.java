@@ -41,6 +41,15 @@ class SwitchboardTest {
             new Notice.View(first.withAbsence(new Status.Absence(List.of(), true, List.of())), 2));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStatusListsOnlyWhatWasAskedFor(boolean peers) {
+    ana.ask(new Request.Status(!peers, peers));
+    Status status = ana.await(Notice.Report.class).status();
+    assertThat(status.peers()).hasSize(peers ? 1 : 0);
+    assertThat(status.groups()).hasSize(peers ? 0 : 1);
+  }
+
   @Test
   void oneOfSeveralLeavesUnconfirmedAndStillHearsItsOutcomes() {
     Client other = pair.join(pair.ana).send("r").leave();

@@ -151,8 +151,8 @@ public interface Protocol {
 
   Status status(long nowUs);
 
-  /** The same with an empty list of groups, if that is quicker. */
-  default Status statusWithoutGroups(long nowUs) {
+  /** The same with an empty list of groups or of peers, if that is quicker. */
+  default Status status(long nowUs, boolean withGroups, boolean withPeers) {
     return status(nowUs);
   }
 }
