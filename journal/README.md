@@ -130,6 +130,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [What a delivery costs](delivery-cost.md)
 - [What a node spends outside the protocol](node-runtime.md)
 - [The quarter storm, on machines](quarter-runs.md)
+- [Where the time goes in `storm-4000`](where-time-goes.md)
 
 ### The lab and the tests
 

@@ -2,3 +2,45 @@
 
 **The question.** The quarter storm keeps every promise, but has no site as full as the whole network's hottest, and a quarter of its crashes.
 At full size, on 1,000 one-core machines, which stage holds the slowest hundredth of the messages, and are its machines computing or waiting? No smaller run has those sites.
+
+**The method.** 4,000 native nodes ran on 1,000 virtual cores, under seed 7311, once. `lab/scripts/watch-machine` read each machine's counters every second, and `where-time-goes` made the phases from those and the logs.
+The lab divides each wait into [stages](../docs/lab.md). Traffic goes through tunnels on the same cores, and the machines' speeds differ twofold.
+
+**The limits** are counted from the scenario's links, with free processors. Nearly every group has a convoy, 160 ms there and back with its jitter.
+A confirmation needs one such round trip. A split needs the promised fade of 500 ms and a round trip, and a message that it hits one more, so 0.82 s. Over 1% are hit. A heal or a join needs three: to meet, to call and to install.
+
+## The first run, at `40e7adce`
+
+It [collapsed](results/storm-4000/first.json): 29,949 messages were missed, 603 deadlines broken and 225 views needless, and 20,372 sends had no outcome at the end. No key, order or outcome was wrong.
+
+| a request, ms | took | limit | ordering | receipts | noticing | changing | merging |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| typical | 763 | 160 | 296 | 463 | 8 | 2 | 0 |
+| the slowest 1% | 46,285 and up | 820 | 20,163 | 2,895 | 8,606 | 20,280 | 1,266 |
+
+A machine has finished a phase when it installs its last view. The shares are of the cores' time until 90% had finished; the disk's was 0 throughout.
+
+| phase | limit, s | half | 90% | last | nodes, % | sending, % | lab, % | withheld, % | waiting, % | why the last was last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| the start | 0.5 | 12.0 | 12.8 | 13.9 | 25 | 23 | 6 | 3 | 43 | not traced |
+| 50 valleys are cut off | 0.7 | 2.9 | 3.9 | 6.8 | 18 | 23 | 13 | 3 | 44 | waiting: retried views, on a machine that was 54% idle |
+| they return | 0.5 | 4.4 | 5.3 | 6.5 | 22 | 28 | 12 | 3 | 36 | waiting: a second merge |
+| the busiest node crashes | 0.7 | 2.8 | 3.5 | 5.2 | 17 | 28 | 12 | 3 | 40 | a slower machine: 17% withheld |
+| it returns | 0.5 | 2.1 | 3.6 | 4.2 | 16 | 27 | 12 | 2 | 43 | a slower machine: 47% withheld |
+| four sites lose power | 0.7 | 2.1 | 2.7 | 3.7 | 17 | 28 | 12 | 2 | 41 | the same machine |
+| they return, with empty disks | 0.5 | 4.6 | 7.2 | 9.9 | 17 | 24 | 11 | 2 | 46 | more work: a restarted machine, 4% idle |
+| 120 join each of six groups | 0.5 | 5.9 | 6.1 | 6.8 | 19 | 24 | 13 | 2 | 42 | waiting: 59% idle |
+| they leave | 0.3 | 2.7 | 5.3 | 5.5 | 18 | 26 | 13 | 2 | 40 | waiting: the root's view came after 5 s |
+| after the run of crashes | 0.5 | never | | | 18 | 26 | 12 | 2 | 41 | backlogs on the full machines of two valleys |
+| the network splits in two | 0.7 | 4.9 | 12.7 | never | 17 | 27 | 11 | 2 | 42 | the same |
+| it heals | 0.5 | 15.5 | 27.1 | never | 17 | 27 | 11 | 2 | 43 | the same |
+
+*Sending* is the nodes' system calls, interrupts and the tunnels. *Waiting* is idle: for a packet, or for the end of a rest between batches.
+
+**What it showed.**
+
+- **The lab set off the collapse.** During the run of crashes it took 36% of the mean core, and 48% in the fullest valley, ahead of the nodes. At every event it compared every pair of members of each of its groups.
+  We had measured its cost only in calm, and blamed the quarter storm's backlogs on Harrow alone. Replaying the events for one machine took 9.1 s of processor time, and now takes 0.5.
+- **Harrow did not recover** in the 80 s that followed. Among a thousand machines, one had half of its core withheld all through the run. Its groups' views came 10 to 20 s apart, and 978,000 sends were made again.
+- **Otherwise the machines mostly waited.** Two fifths of their time was idle while a typical message took five times its limit, and its receipts alone three times. Only 35% of views were prepared.
+- Machine 0 took five minutes to add up the findings, in scanning packed histograms.
