@@ -33,6 +33,7 @@ final class Fragments {
   private final ArrayDeque<Writer> interrupted = new ArrayDeque<>(0);
 
   private Writer begun = new Writer(0);
+private int heldBytes;
 
   static byte[] escape(byte[] frame) {
     return isMarked(frame)
@@ -68,19 +69,17 @@ final class Fragments {
     }
     require(heldBytes() + frame.length - 1 <= Link.MAX_FRAME_BYTES, "frame too long");
     begun.raw(frame, 1, frame.length - 1);
+heldBytes += frame.length - 1;
     if (frame[0] == MORE) {
       return null;
     }
     byte[] whole = begun.toBytes();
+heldBytes -= whole.length;
     begun = interrupted.isEmpty() ? new Writer(0) : interrupted.pop();
     return unescape(whole);
   }
 
   int heldBytes() {
-    int bytes = begun.size();
-    for (Writer each : interrupted) {
-      bytes += each.size();
-    }
-    return bytes;
-  }
+return heldBytes;
+}
 }

@@ -64,7 +64,10 @@ public final class Link implements Channel {
   /** When it last had a turn at the uplink. */
   long turn;
 
-  /** At a relay, up to when the peer has used its share (W6). */
+  /** What the {@link MemoryLimit} last found it to hold. */
+long countedBytes;
+
+/** At a relay, up to when the peer has used its share (W6). */
   long forwardedUntilUs = LONG_AGO;
 
   /** Whether the peer is a revoked relay that has yet to be hung up on (R2). */

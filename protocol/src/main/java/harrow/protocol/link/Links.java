@@ -97,6 +97,7 @@ public final class Links {
 
   private final PeerTable peers;
   private final ActiveLinks active;
+  private final MemoryLimit memory = new MemoryLimit(this);
 
   final UnprovedAddresses unprovedAddresses = new UnprovedAddresses();
 
@@ -316,6 +317,7 @@ public final class Links {
   public void flush() {
     stirred = false;
     scheduler.send(active.due(), reviewing);
+    memory.count(active.due());
     active.finish();
     scheduler.keepRefusedIn(active);
     station.agenda.endPoll(uplink.budget.controller.isLimited());
@@ -470,6 +472,10 @@ public final class Links {
   /** Whether a link's state has changed since the last poll, so that a group might act on it. */
   public boolean isStirred() {
     return stirred;
+  }
+
+  void onReceived() {
+    memory.onPacket(active.due());
   }
 
   void activate(Link link) {

@@ -14,14 +14,13 @@ import harrow.protocol.wire.Reader;
 
 /** Joins the sessions to the links above them, and to the routes beneath. */
 final class SessionHost implements Sessions.Host {
-  /** So many can add a few megabytes at most to what the links hold. */
-  private static final int PACKETS_BETWEEN_TRIMS = 64;
+  
 
   private final Links links;
   private final PeerTable peers;
   private final Routes routes;
   private final Station station;
-  private int untrimmed;
+  
 
   SessionHost(Links links, PeerTable peers, Routes routes) {
     this.links = links;
@@ -166,11 +165,7 @@ final class SessionHost implements Sessions.Host {
         station.counters.count(Counter.FRAMES_REJECTED);
         link.abandon();
       }
-      if (++untrimmed == PACKETS_BETWEEN_TRIMS) {
-        untrimmed = 0;
-        station.counters.add(
-            Counter.FRAMES_REJECTED, MemoryLimit.trim(peers.all(), links.listener));
-      }
+      links.onReceived();
     }
   }
 
