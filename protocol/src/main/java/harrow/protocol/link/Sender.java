@@ -35,7 +35,10 @@ final class Sender {
   /** RFC 9002's limit on a burst. */
   private static final int MIN_BURST_BYTES = 10 * Protocol.MAX_DATAGRAM_BYTES;
 
-  private static final byte[] PADDING = new byte[Protocol.MAX_DATAGRAM_BYTES];
+  /** A repair would take longer even on a short way, and a busy stream never pauses for so long. */
+private static final long PRESSED_COPY_US = 4 * TICK_US;
+
+private static final byte[] PADDING = new byte[Protocol.MAX_DATAGRAM_BYTES];
 
   private final Station station;
   private final Agenda agenda;
@@ -110,7 +113,7 @@ final class Sender {
         && !deferred
         && !stream.messagesOut.isReady(path.messageWindow())
         && stream.unreliable.isEmpty()) {
-      return hasCopies(stream) && agenda.due(packetUs + TICK_US) ? Need.COPIES : Need.NOTHING;
+      return hasCopies(stream) && agenda.due(packetUs + copyDelayUs(stream.copies.element())) ? Need.COPIES : Need.NOTHING;
     }
     if (burstBytes >= MIN_BURST_BYTES && burstBytes >= burstLimit() && !agenda.due(burstEndUs)) {
       return Need.NOTHING;
@@ -195,6 +198,15 @@ final class Sender {
       return false;
     }
     return !stream.copies.isEmpty();
+  }
+
+  /**
+   * L4: how long after the last packet copies get one of their own. The spare room of a packet that is
+   * going anyway is free, so a node that is short of time waits longer for one.
+   */
+  private long copyDelayUs(Outbound.Sent copy) {
+    boolean hasTime = station.load.hasLeisure() && agenda.shortage() == Level.IDLE;
+    return hasTime || !copy.urgency.takesMessageLane() ? TICK_US : PRESSED_COPY_US;
   }
 
   /** Until the uplink has shown a limit, a short control frame is always worth its copy. */
@@ -328,10 +340,7 @@ final class Sender {
     boolean uncongested = path.gapUs() <= Watch.ACK_DELAY_US && path.window.isCalm(agenda.nowUs());
     return uncongested
         && (!sent.urgency.takesMessageLane()
-            || (uplink.budget.hasSpare()
-                && peerHasSpare()
-                && station.load.hasLeisure()
-                && agenda.shortage() == Level.IDLE));
+            || (uplink.budget.hasSpare() && peerHasSpare()));
   }
 
   /** Our own budget speaks for the peer's site too, unless that is the thinner. */

@@ -77,6 +77,22 @@ class FullMachineTest {
     assertThat(pair.ann.count(Counter.LINKS_DOWN) + pair.bob.count(Counter.LINKS_DOWN)).isZero();
   }
 
+  /** L4. A repair would take three crossings. */
+  @Test
+  void itsLostMessageComesByASecondCopy() {
+    long oneWayUs = 200 * MS;
+    connect(Weather.calm(oneWayUs));
+    framesEachStep = 0;
+    talk(FADE_US);
+
+    pair.bob.loseLarge(1);
+    pair.bob.sendMessage(++sent, 450);
+    talk(2 * oneWayUs + 5 * STEP_US);
+
+    assertThat(pair.bob.station.agenda.shortage()).isNotEqualTo(Level.IDLE);
+    assertThat(pair.ann.heard).contains(sent);
+  }
+
   /** Most crashes are of leaves, and their groups confirm nothing until the verdict. */
   @Test
   void itsRestPutsOffTheVerdictByLittleMoreThanTwoIntervals() {
