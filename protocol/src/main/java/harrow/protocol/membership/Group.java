@@ -44,7 +44,10 @@ public final class Group {
 
   private static final long LEAVE_US = 5 * SECOND;
 
-  /** The tree is looked over this often even if nothing has happened, to keep its links watched. */
+  /**
+   * The tree is looked over this often even if nothing has happened, to keep its links watched. All
+   * groups do so in the same poll, since the services have a turn after each such poll.
+   */
   private static final long STEER_US = 250 * MS;
 
   private final Station station;
@@ -269,7 +272,7 @@ public final class Group {
     return links.isStirred()
         || leaveUs != NEVER
         || credentialsSeen != station.credentials.arrivals()
-        || station.nowUs() - steeredUs >= STEER_US
+        || Math.floorDiv(station.nowUs(), STEER_US) != Math.floorDiv(steeredUs, STEER_US)
         || station.agenda.due(steerUs);
   }
 
