@@ -33,7 +33,7 @@ final class Fragments {
   private final ArrayDeque<Writer> interrupted = new ArrayDeque<>(0);
 
   private Writer begun = new Writer(0);
-private int heldBytes;
+  private int heldBytes;
 
   static byte[] escape(byte[] frame) {
     return isMarked(frame)
@@ -69,17 +69,17 @@ private int heldBytes;
     }
     require(heldBytes() + frame.length - 1 <= Link.MAX_FRAME_BYTES, "frame too long");
     begun.raw(frame, 1, frame.length - 1);
-heldBytes += frame.length - 1;
+    heldBytes += frame.length - 1;
     if (frame[0] == MORE) {
       return null;
     }
     byte[] whole = begun.toBytes();
-heldBytes -= whole.length;
+    heldBytes -= whole.length;
     begun = interrupted.isEmpty() ? new Writer(0) : interrupted.pop();
     return unescape(whole);
   }
 
   int heldBytes() {
-return heldBytes;
-}
+    return heldBytes;
+  }
 }

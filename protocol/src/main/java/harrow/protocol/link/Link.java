@@ -65,9 +65,9 @@ public final class Link implements Channel {
   long turn;
 
   /** What the {@link MemoryLimit} last found it to hold. */
-long countedBytes;
+  long countedBytes;
 
-/** At a relay, up to when the peer has used its share (W6). */
+  /** At a relay, up to when the peer has used its share (W6). */
   long forwardedUntilUs = LONG_AGO;
 
   /** Whether the peer is a revoked relay that has yet to be hung up on (R2). */

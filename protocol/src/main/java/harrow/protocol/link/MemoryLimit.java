@@ -1,8 +1,8 @@
 package harrow.protocol.link;
 
 import harrow.protocol.api.Counter;
-import java.util.List;
 import java.util.Collection;
+import java.util.List;
 
 /**
  * Bounds the memory that peers can make a node keep, over all its links together (L16). A link can
@@ -60,13 +60,13 @@ final class MemoryLimit {
 
   /** Resets the heaviest links until the rest fit, and returns how many. */
   private int trim(Collection<Link> all) {
-  for (int resets = 0; resets < all.size(); resets++) {
+    for (int resets = 0; resets < all.size(); resets++) {
       long total = 0;
       long worst = 0;
       Link heaviest = null;
       for (Link link : all) {
-long bytes = count(link);
-  long score = bytes * (link.isBystander() ? BYSTANDER_BIAS : 1);
+        long bytes = count(link);
+        long score = bytes * (link.isBystander() ? BYSTANDER_BIAS : 1);
         total += bytes;
         if (score > worst) {
           worst = score;
@@ -74,8 +74,8 @@ long bytes = count(link);
         }
       }
       // A link that has been forgotten leaves the sum here.
-countedBytes = total;
-if (heaviest == null || total <= MAX_BYTES) {
+      countedBytes = total;
+      if (heaviest == null || total <= MAX_BYTES) {
         return resets;
       }
       heaviest.abandon();

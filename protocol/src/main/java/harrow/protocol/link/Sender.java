@@ -36,9 +36,9 @@ final class Sender {
   private static final int MIN_BURST_BYTES = 10 * Protocol.MAX_DATAGRAM_BYTES;
 
   /** A repair would take longer even on a short way, and a busy stream never pauses for so long. */
-private static final long PRESSED_COPY_US = 4 * TICK_US;
+  private static final long PRESSED_COPY_US = 4 * TICK_US;
 
-private static final byte[] PADDING = new byte[Protocol.MAX_DATAGRAM_BYTES];
+  private static final byte[] PADDING = new byte[Protocol.MAX_DATAGRAM_BYTES];
 
   private final Station station;
   private final Agenda agenda;
@@ -113,7 +113,9 @@ private static final byte[] PADDING = new byte[Protocol.MAX_DATAGRAM_BYTES];
         && !deferred
         && !stream.messagesOut.isReady(path.messageWindow())
         && stream.unreliable.isEmpty()) {
-      return hasCopies(stream) && agenda.due(packetUs + copyDelayUs(stream.copies.element())) ? Need.COPIES : Need.NOTHING;
+      return hasCopies(stream) && agenda.due(packetUs + copyDelayUs(stream.copies.element()))
+          ? Need.COPIES
+          : Need.NOTHING;
     }
     if (burstBytes >= MIN_BURST_BYTES && burstBytes >= burstLimit() && !agenda.due(burstEndUs)) {
       return Need.NOTHING;
@@ -201,8 +203,8 @@ private static final byte[] PADDING = new byte[Protocol.MAX_DATAGRAM_BYTES];
   }
 
   /**
-   * L4: how long after the last packet copies get one of their own. The spare room of a packet that is
-   * going anyway is free, so a node that is short of time waits longer for one.
+   * L4: how long after the last packet copies get one of their own. The spare room of a packet that
+   * is going anyway is free, so a node that is short of time waits longer for one.
    */
   private long copyDelayUs(Outbound.Sent copy) {
     boolean hasTime = station.load.hasLeisure() && agenda.shortage() == Level.IDLE;
@@ -339,8 +341,7 @@ private static final byte[] PADDING = new byte[Protocol.MAX_DATAGRAM_BYTES];
     }
     boolean uncongested = path.gapUs() <= Watch.ACK_DELAY_US && path.window.isCalm(agenda.nowUs());
     return uncongested
-        && (!sent.urgency.takesMessageLane()
-            || (uplink.budget.hasSpare() && peerHasSpare()));
+        && (!sent.urgency.takesMessageLane() || (uplink.budget.hasSpare() && peerHasSpare()));
   }
 
   /** Our own budget speaks for the peer's site too, unless that is the thinner. */

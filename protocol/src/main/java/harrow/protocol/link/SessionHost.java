@@ -14,13 +14,11 @@ import harrow.protocol.wire.Reader;
 
 /** Joins the sessions to the links above them, and to the routes beneath. */
 final class SessionHost implements Sessions.Host {
-  
 
   private final Links links;
   private final PeerTable peers;
   private final Routes routes;
   private final Station station;
-  
 
   SessionHost(Links links, PeerTable peers, Routes routes) {
     this.links = links;

@@ -41,6 +41,7 @@ final class Flow {
   private final Admission admission;
   private final Limit limit;
   private final RateSampler sampler;
+  private final Rounds rounds;
   private final Spreader spreader;
   private final Courier courier;
   private final Backpressure backpressure;
@@ -88,6 +89,7 @@ final class Flow {
     admission = context.admission();
     limit = admission.limit;
     sampler = new RateSampler(log, limit);
+    rounds = new Rounds(station.agenda, followers);
     emptiedUs = bornUs;
     if (admission.setMembers(roster.size()) && !isLocal()) {
       admission.doubt();
@@ -204,7 +206,7 @@ final class Flow {
   }
 
   /** Numbers what there is room for, and returns whether this member is still the one to do so. */
-  boolean number(long spanUs) {
+  boolean number(long spanUs, boolean hurried) {
     if (followsAFlush && !stability.isSettled()) {
       station.flushPause.onFlushing(station.nowUs());
     }
@@ -230,8 +232,12 @@ final class Flow {
     }
     boolean yields = !numbering.hasMoreThanBulk() && (backpressure.isClaimed() || mayDelayAKey());
     long before = log.carried();
-    if (!numbering.poll(limit.weight(), limit.bulkWeight(), yields ? 0 : appetite)) {
+    if ((!hurried && !isLocal() && rounds.holdsBack(numbering, spanUs))
+        || !numbering.poll(limit.weight(), limit.bulkWeight(), yields ? 0 : appetite)) {
       emptiedUs = station.nowUs();
+      if (log.carried() > before) {
+        rounds.onEnded();
+      }
     } else {
       station.agenda.soon();
       if (station.nowUs() - emptiedUs > Promised.FADE_US + 2 * roundTripUs) {

@@ -81,6 +81,10 @@ final class Sequencer {
     }
   }
 
+  boolean hasUrgent() {
+    return weights.getOrDefault(Priority.URGENT, 0) > 0;
+  }
+
   /** Whether a message that ranks above bulk is ready to be numbered. */
   boolean hasMoreThanBulk() {
     for (Map.Entry<Priority, ArrayDeque<Integer>> each : turns.entrySet()) {

@@ -349,7 +349,7 @@ public final class View {
     }
     flow.sendUp(stage == Stage.ANSWERED ? null : parent, isHurried());
     settle();
-    if (flow.number(roundTripUs)) {
+    if (flow.number(roundTripUs, isHurried())) {
       settle();
     }
     spread();

@@ -75,7 +75,7 @@ public final class Greeter {
   /** While a view with that roster is open. The group is polled often enough without an alarm. */
   public void poll(Roster roster) {
     // All groups have their rounds in one poll, which finds the links in the cache.
-if (Math.floorDiv(agenda.nowUs(), ROUND_US) == Math.floorDiv(roundUs, ROUND_US)) {
+    if (Math.floorDiv(agenda.nowUs(), ROUND_US) == Math.floorDiv(roundUs, ROUND_US)) {
       return;
     }
     roundUs = agenda.nowUs();
