@@ -20,9 +20,9 @@
       <version>4.2.21.Final</version>
     </dependency>
     <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-handler</artifactId>
-      <version>4.2.21.Final</version>
+      <groupId>harrow</groupId>
+      <artifactId>harrow-serving</artifactId>
+      <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>harrow</groupId>

@@ -1,5 +1,6 @@
 package harrow.bridge;
 
+import harrow.serving.Tls;
 import java.util.Optional;
 
 /** How clients get in. It can be replaced while the bridge runs. */

@@ -1,5 +1,7 @@
 package harrow.bridge;
 
+import harrow.serving.NettyLog;
+import harrow.serving.Port;
 import static harrow.client.HarrowException.PASSING;
 
 import com.sun.management.UnixOperatingSystemMXBean;
@@ -126,36 +128,17 @@ public final class Bridge implements AutoCloseable {
     if (server.isPresent()) {
       return;
     }
-    ChannelFuture bound =
-        new ServerBootstrap()
-            .group(loop)
-            .channel(NioServerSocketChannel.class)
-            // A client without a keep-alive that has vanished would hold its place for ever.
-            .childOption(ChannelOption.SO_KEEPALIVE, true)
-            .childHandler(
-                new ChannelInitializer<AbstractNioChannel>() {
-                  @Override
-                  protected void initChannel(AbstractNioChannel channel) {
-                    if (settings.welcome().test((SocketChannel) channel.unsafe().ch())) {
-                      admit(channel);
-                    } else {
-                      turnAway(
-                          channel,
-                          "its user may not open the node's socket, or it has closed already: see --password-file and --allow-anonymous");
-                    }
-                  }
-                })
-            .bind(settings.listen())
-            .awaitUninterruptibly();
-    if (!bound.isSuccess()) {
-      InetSocketAddress listen = settings.listen();
-      throw new IOException(
-          "cannot listen on %s:%d (%s): choose another --listen"
-              .formatted(listen.getHostString(), listen.getPort(), bound.cause().getMessage()),
-          bound.cause());
-    }
-    server = Optional.of(bound.channel());
-    bound.channel().closeFuture().addListener(_ -> failure.complete("its port has closed"));
+    Port port = Port.open(loop, settings.listen(), (channel, socket) -> {
+      if (settings.welcome().test(socket)) {
+        admit(channel);
+      } else {
+        turnAway(
+            channel,
+            "its user may not open the node's socket, or it has closed already: see --password-file and --allow-anonymous");
+      }
+    });
+    server = Optional.of(port.channel());
+    port.channel().closeFuture().addListener(_ -> failure.complete("its port has closed"));
   }
 
   private Optional<Autosave> restore(StatePlace state) throws IOException {

@@ -52,15 +52,16 @@ class ArchitectureTest {
   @Test
   void dependenciesPointOneWay() {
     var layers = layeredArchitecture().consideringOnlyDependenciesInLayers();
-    for (String module : "crypto protocol node client bridge web lab cli".split(" ")) {
+    for (String module : "crypto protocol node client serving bridge web lab cli".split(" ")) {
       layers = layers.layer(module).definedBy("harrow." + module + "..");
     }
     layers = layers.whereLayer("crypto").mayNotAccessAnyLayer();
     layers = layers.whereLayer("protocol").mayOnlyAccessLayers("crypto");
     layers = layers.whereLayer("node").mayOnlyAccessLayers("protocol", "crypto");
     layers = layers.whereLayer("client").mayNotAccessAnyLayer();
-    layers = layers.whereLayer("bridge").mayOnlyAccessLayers("client");
-    layers = layers.whereLayer("web").mayOnlyAccessLayers("client", "crypto");
+    layers = layers.whereLayer("serving").mayOnlyAccessLayers("crypto");
+    layers = layers.whereLayer("bridge").mayOnlyAccessLayers("client", "serving");
+    layers = layers.whereLayer("web").mayOnlyAccessLayers("client", "crypto", "serving");
     layers = layers.whereLayer("lab").mayOnlyBeAccessedByLayers("cli");
     layers.whereLayer("cli").mayNotBeAccessedByAnyLayer().check(HARROW);
   }

@@ -1,6 +1,6 @@
 package harrow.cli.front;
 
-import harrow.bridge.Tls;
+import harrow.serving.Tls;
 import harrow.crypto.SavedText;
 import java.io.IOException;
 import java.nio.file.Path;

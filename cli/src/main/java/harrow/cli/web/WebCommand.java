@@ -1,6 +1,6 @@
 package harrow.cli.web;
 
-import harrow.bridge.Tls;
+import harrow.serving.Tls;
 import harrow.cli.front.Lifetime;
 import harrow.cli.front.LocalUsers;
 import harrow.cli.front.NodeOption;

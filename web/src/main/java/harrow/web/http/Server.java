@@ -1,5 +1,6 @@
 package harrow.web.http;
 
+import harrow.serving.Port;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.bootstrap.ServerBootstrap;
@@ -73,28 +74,10 @@ public final class Server implements AutoCloseable {
       Site site,
       Predicate<SocketChannel> welcome)
       throws IOException {
-    ChannelFuture bound =
-        new ServerBootstrap()
-            .group(loop)
-            .channel(NioServerSocketChannel.class)
-            .childHandler(
-                new ChannelInitializer<AbstractNioChannel>() {
-                  @Override
-                  protected void initChannel(AbstractNioChannel channel) {
-                    tls.ifPresent(handler -> channel.pipeline().addLast(handler.apply(channel)));
-                    boolean known = welcome.test((SocketChannel) channel.unsafe().ch());
-                    admit(channel, new Visit(known ? site : FOR_STRANGERS, tls.isPresent(), log));
-                  }
-                })
-            .bind(address)
-            .awaitUninterruptibly();
-    if (!bound.isSuccess()) {
-      throw new IOException(
-          "cannot listen on %s: %s"
-              .formatted(NetUtil.toSocketAddressString(address), bound.cause().getMessage()),
-          bound.cause());
-    }
-    return ((InetSocketAddress) bound.channel().localAddress()).getPort();
+    return Port.open(loop, address, (channel, socket) -> {
+      tls.ifPresent(handler -> channel.pipeline().addLast(handler.apply(channel)));
+      admit(channel, new Visit(welcome.test(socket) ? site : FOR_STRANGERS, tls.isPresent(), log));
+    }).number();
   }
 
   private void admit(Channel channel, Visit visit) {

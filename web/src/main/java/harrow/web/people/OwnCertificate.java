@@ -1,5 +1,9 @@
 package harrow.web.people;
 
+import java.io.InputStream;
+import java.security.cert.CertificateFactory;
+import harrow.serving.Certified;
+import harrow.crypto.SavedText;
 import harrow.crypto.TextFiles;
 import java.io.IOException;
 import java.io.Reader;
@@ -44,42 +48,15 @@ public final class OwnCertificate {
     if (Files.notExists(file)) {
       KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
       generator.initialize(new ECGenParameterSpec("secp256r1"));
-      KeyPair keys = generator.generateKeyPair();
-      StringWriter text = new StringWriter();
-      try (PemWriter pem = new PemWriter(text)) {
-        pem.writeObject(new PemObject("CERTIFICATE", certify(keys)));
-        pem.writeObject(new PemObject("PRIVATE KEY", keys.getPrivate().getEncoded()));
-      }
-      TextFiles.writePrivate(file, text.toString());
+      TextFiles.writePrivate(file, Certified.selfSigned("Harrow", generator.generateKeyPair()).pem());
     }
     return file;
   }
 
   /** Returns the SHA-256 fingerprint that a browser shows for that file's certificate. */
   public static String fingerprint(Path file) throws IOException, GeneralSecurityException {
-    try (Reader text = Files.newBufferedReader(file)) {
-      byte[] certificate = new PemReader(text).readPemObject().getContent();
-      byte[] hash = MessageDigest.getInstance("SHA-256").digest(certificate);
-      return HexFormat.ofDelimiter(":").withUpperCase().formatHex(hash);
+    try (InputStream pem = Files.newInputStream(file)) {
+      return Certified.fingerprint(CertificateFactory.getInstance("X.509").generateCertificate(pem));
     }
-  }
-
-  private static byte[] certify(KeyPair keys) throws IOException, GeneralSecurityException {
-    var algorithm = new AlgorithmIdentifier(X9ObjectIdentifiers.ecdsa_with_SHA256);
-    var name = new X500Name("CN=Harrow");
-    var fields = new V3TBSCertificateGenerator();
-    fields.setSerialNumber(new ASN1Integer(new BigInteger(120, new SecureRandom())));
-    fields.setSignature(algorithm);
-    fields.setIssuer(name);
-    fields.setSubject(name);
-    fields.setStartDate(new Time(new DERUTCTime("700101000000Z")));
-    fields.setEndDate(new Time(new DERUTCTime("491231235959Z")));
-    fields.setSubjectPublicKeyInfo(SubjectPublicKeyInfo.getInstance(keys.getPublic().getEncoded()));
-    TBSCertificate signed = fields.generateTBSCertificate();
-    Signature signer = Signature.getInstance("SHA256withECDSA");
-    signer.initSign(keys.getPrivate());
-    signer.update(signed.getEncoded());
-    return new DERSequence(new ASN1Encodable[] {signed, algorithm, new DERBitString(signer.sign())})
-        .getEncoded();
   }
 }

@@ -1,9 +1,10 @@
-package harrow.bridge;
+package harrow.serving;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
@@ -57,6 +58,15 @@ public final class Tls {
     } catch (IllegalArgumentException e) {
       throw new IOException("they are not a PEM certificate and its key: " + e.getMessage(), e);
     }
+  }
+
+  /** Serves only the clients that show a certificate from that authority. */
+  public static Tls mutual(Certified server, X509Certificate authority) throws IOException {
+    return new Tls(
+        SslContextBuilder.forServer(server.key(), server.certificate(), authority)
+            .trustManager(authority)
+            .clientAuth(ClientAuth.REQUIRE)
+            .build());
   }
 
   /** Why a client that checks that chain at that time would refuse it, whatever it trusts. */

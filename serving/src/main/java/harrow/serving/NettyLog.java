@@ -1,12 +1,12 @@
-package harrow.bridge;
+package harrow.serving;
 
 import java.util.function.Consumer;
 import java.util.logging.Handler;
 import java.util.logging.LogRecord;
 import java.util.logging.Logger;
 
-/** Passes Netty's warnings to the bridge's log. The JDK would print them on the event loop. */
-final class NettyLog extends Handler {
+/** Passes Netty's warnings to a server's log. The JDK would print them on the event loop. */
+public final class NettyLog extends Handler {
   /** The JDK holds its loggers weakly. */
   private static final Logger NETTY = Logger.getLogger("io.netty");
 
@@ -16,7 +16,7 @@ final class NettyLog extends Handler {
     this.log = log;
   }
 
-  static void sendTo(Consumer<String> log) {
+  public static void sendTo(Consumer<String> log) {
     NETTY.setUseParentHandlers(false);
     NETTY.addHandler(new NettyLog(log));
   }
