@@ -36,6 +36,11 @@
     </dependency>
     <dependency>
       <groupId>harrow</groupId>
+      <artifactId>harrow-tak</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>harrow</groupId>
       <artifactId>harrow-lab</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -35,6 +35,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [A starved head, among crashes](starved-head.md)
 - [What an emptied disk sends alone](emptied-authors.md)
 - [An ending assumes nothing that nobody confirmed](endings.md)
+- [A TAK server at every site](tak-server.md)
 - [Where a send's token lives](send-tokens.md)
 - [Kept messages say what is known](kept-messages-say-what-is-known.md)
 - [Forks in an author's history](forks.md)

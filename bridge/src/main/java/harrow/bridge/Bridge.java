@@ -1,7 +1,5 @@
 package harrow.bridge;
 
-import harrow.serving.NettyLog;
-import harrow.serving.Port;
 import static harrow.client.HarrowException.PASSING;
 
 import com.sun.management.UnixOperatingSystemMXBean;
@@ -9,17 +7,13 @@ import harrow.client.Event;
 import harrow.client.KeptEvent;
 import harrow.client.Payload;
 import harrow.client.StoreEvent;
-import io.netty.bootstrap.ServerBootstrap;
+import harrow.serving.NettyLog;
+import harrow.serving.Port;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.AbstractNioChannel;
 import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.mqtt.MqttDecoder;
 import io.netty.handler.codec.mqtt.MqttEncoder;
 import io.netty.handler.flush.FlushConsolidationHandler;
@@ -128,15 +122,19 @@ public final class Bridge implements AutoCloseable {
     if (server.isPresent()) {
       return;
     }
-    Port port = Port.open(loop, settings.listen(), (channel, socket) -> {
-      if (settings.welcome().test(socket)) {
-        admit(channel);
-      } else {
-        turnAway(
-            channel,
-            "its user may not open the node's socket, or it has closed already: see --password-file and --allow-anonymous");
-      }
-    });
+    Port port =
+        Port.open(
+            loop,
+            settings.listen(),
+            (channel, socket) -> {
+              if (settings.welcome().test(socket)) {
+                admit(channel);
+              } else {
+                turnAway(
+                    channel,
+                    "its user may not open the node's socket, or it has closed already: see --password-file and --allow-anonymous");
+              }
+            });
     server = Optional.of(port.channel());
     port.channel().closeFuture().addListener(_ -> failure.complete("its port has closed"));
   }

@@ -6,6 +6,7 @@ import harrow.cli.front.Watchdog;
 import harrow.cli.inspect.NetcheckCommand;
 import harrow.cli.inspect.StatusCommand;
 import harrow.cli.lab.LabCommand;
+import harrow.cli.tak.TakCommand;
 import harrow.cli.talk.ChatCommand;
 import harrow.cli.talk.GetCommand;
 import harrow.cli.talk.LeaveCommand;
@@ -57,6 +58,7 @@ public final class Main {
           NetcheckCommand.class,
           WebCommand.class,
           MqttCommand.class,
+          TakCommand.class,
           LabCommand.class,
           // Help and completion describe the other verbs, so they come last.
           HelpCommand.class,

@@ -52,7 +52,7 @@ class ArchitectureTest {
   @Test
   void dependenciesPointOneWay() {
     var layers = layeredArchitecture().consideringOnlyDependenciesInLayers();
-    for (String module : "crypto protocol node client serving bridge web lab cli".split(" ")) {
+    for (String module : "crypto protocol node client serving bridge web tak lab cli".split(" ")) {
       layers = layers.layer(module).definedBy("harrow." + module + "..");
     }
     layers = layers.whereLayer("crypto").mayNotAccessAnyLayer();
@@ -62,6 +62,7 @@ class ArchitectureTest {
     layers = layers.whereLayer("serving").mayOnlyAccessLayers("crypto");
     layers = layers.whereLayer("bridge").mayOnlyAccessLayers("client", "serving");
     layers = layers.whereLayer("web").mayOnlyAccessLayers("client", "crypto", "serving");
+    layers = layers.whereLayer("tak").mayOnlyAccessLayers("client", "crypto", "serving");
     layers = layers.whereLayer("lab").mayOnlyBeAccessedByLayers("cli");
     layers.whereLayer("cli").mayNotBeAccessedByAnyLayer().check(HARROW);
   }

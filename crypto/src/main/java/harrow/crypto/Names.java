@@ -23,6 +23,11 @@ public final class Names {
     return check("a group's name", name, "");
   }
 
+  /** Returns the name, or throws {@link IllegalArgumentException} with a reason for a person. */
+  public static String checkPerson(String name) {
+    return check("a person's name", name, "");
+  }
+
   /** Returns the glob, or throws {@link IllegalArgumentException} with a reason for a person. */
   public static String checkGlob(String glob) {
     return check("a group pattern", glob, "*?");

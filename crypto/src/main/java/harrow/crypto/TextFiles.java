@@ -84,6 +84,11 @@ public final class TextFiles {
     write(file, text, OWNER_ONLY);
   }
 
+  /** The same for any bytes. */
+  public static void writePrivate(Path file, byte[] bytes) throws CredentialException {
+    writePrivate(file, new String(bytes, ISO_8859_1));
+  }
+
   /** Replaces a file that anyone may read, whole or not at all, and syncs it. */
   public static void writePublic(Path file, byte[] bytes) throws CredentialException {
     write(file, new String(bytes, ISO_8859_1), PUBLIC);

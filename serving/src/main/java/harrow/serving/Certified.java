@@ -48,7 +48,8 @@ public record Certified(X509Certificate certificate, PrivateKey key) {
   public static Certified selfSigned(String name, KeyPair keys, Extension... extensions)
       throws IOException, GeneralSecurityException {
     return new Certified(
-        sign(nameOf(name), keys.getPrivate(), name, keys.getPublic(), extensions), keys.getPrivate());
+        sign(nameOf(name), keys.getPrivate(), name, keys.getPublic(), extensions),
+        keys.getPrivate());
   }
 
   /** Certifies other keys with this one. */
@@ -61,12 +62,14 @@ public record Certified(X509Certificate certificate, PrivateKey key) {
   /** Undoes {@link #pem}. */
   public static Certified parse(String text) throws IOException, GeneralSecurityException {
     PemReader pem = new PemReader(new StringReader(text));
-    if (!(pem.readPemObject() instanceof PemObject first && pem.readPemObject() instanceof PemObject second)) {
+    if (!(pem.readPemObject() instanceof PemObject first
+        && pem.readPemObject() instanceof PemObject second)) {
       throw new IOException("it is not a PEM certificate and then its key");
     }
     X509Certificate certificate = decode(first.getContent());
     KeyFactory keys = KeyFactory.getInstance(certificate.getPublicKey().getAlgorithm());
-    return new Certified(certificate, keys.generatePrivate(new PKCS8EncodedKeySpec(second.getContent())));
+    return new Certified(
+        certificate, keys.generatePrivate(new PKCS8EncodedKeySpec(second.getContent())));
   }
 
   /** The certificate, and then the unencrypted key. */
@@ -96,7 +99,8 @@ public record Certified(X509Certificate certificate, PrivateKey key) {
     boolean isRsa = issuersKey.getAlgorithm().equals("RSA");
     var algorithm =
         isRsa
-            ? new AlgorithmIdentifier(PKCSObjectIdentifiers.sha256WithRSAEncryption, DERNull.INSTANCE)
+            ? new AlgorithmIdentifier(
+                PKCSObjectIdentifiers.sha256WithRSAEncryption, DERNull.INSTANCE)
             : new AlgorithmIdentifier(X9ObjectIdentifiers.ecdsa_with_SHA256);
     var fields = new V3TBSCertificateGenerator();
     fields.setSerialNumber(new ASN1Integer(new BigInteger(120, new SecureRandom())));
@@ -114,7 +118,8 @@ public record Certified(X509Certificate certificate, PrivateKey key) {
     signer.initSign(issuersKey);
     signer.update(signed.getEncoded());
     return decode(
-        new DERSequence(new ASN1Encodable[] {signed, algorithm, new DERBitString(signer.sign())}).getEncoded());
+        new DERSequence(new ASN1Encodable[] {signed, algorithm, new DERBitString(signer.sign())})
+            .getEncoded());
   }
 
   private static X500Name nameOf(String name) {
@@ -122,6 +127,7 @@ public record Certified(X509Certificate certificate, PrivateKey key) {
   }
 
   private static X509Certificate decode(byte[] der) throws GeneralSecurityException {
-    return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(new ByteArrayInputStream(der));
+    return (X509Certificate)
+        CertificateFactory.getInstance("X.509").generateCertificate(new ByteArrayInputStream(der));
   }
 }

@@ -1,7 +1,7 @@
 package harrow.cli.front;
 
-import harrow.serving.Tls;
 import harrow.crypto.SavedText;
+import harrow.serving.Tls;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;

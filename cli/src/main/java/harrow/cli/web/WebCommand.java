@@ -1,6 +1,5 @@
 package harrow.cli.web;
 
-import harrow.serving.Tls;
 import harrow.cli.front.Lifetime;
 import harrow.cli.front.LocalUsers;
 import harrow.cli.front.NodeOption;
@@ -9,6 +8,7 @@ import harrow.cli.front.TlsOptions;
 import harrow.crypto.Names;
 import harrow.node.Spool;
 import harrow.node.settings.DefaultPaths;
+import harrow.serving.Tls;
 import harrow.web.Door;
 import harrow.web.Page;
 import harrow.web.http.Server;

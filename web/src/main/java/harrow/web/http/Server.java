@@ -1,23 +1,17 @@
 package harrow.web.http;
 
-import harrow.serving.Port;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.netty.bootstrap.ServerBootstrap;
+import harrow.serving.Port;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.AbstractNioChannel;
 import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.IdleStateHandler;
-import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.SocketChannel;
@@ -74,10 +68,16 @@ public final class Server implements AutoCloseable {
       Site site,
       Predicate<SocketChannel> welcome)
       throws IOException {
-    return Port.open(loop, address, (channel, socket) -> {
-      tls.ifPresent(handler -> channel.pipeline().addLast(handler.apply(channel)));
-      admit(channel, new Visit(welcome.test(socket) ? site : FOR_STRANGERS, tls.isPresent(), log));
-    }).number();
+    return Port.open(
+            loop,
+            address,
+            (channel, socket) -> {
+              tls.ifPresent(handler -> channel.pipeline().addLast(handler.apply(channel)));
+              admit(
+                  channel,
+                  new Visit(welcome.test(socket) ? site : FOR_STRANGERS, tls.isPresent(), log));
+            })
+        .number();
   }
 
   private void admit(Channel channel, Visit visit) {

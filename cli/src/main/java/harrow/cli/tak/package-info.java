@@ -1,0 +1,2 @@
+/** The verb {@code tak}. */
+package harrow.cli.tak;

@@ -1,0 +1,23 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>harrow</groupId>
+    <artifactId>harrow</artifactId>
+    <version>0.2.0</version>
+  </parent>
+  <artifactId>harrow-tak</artifactId>
+
+  <dependencies>
+    <dependency>
+      <groupId>harrow</groupId>
+      <artifactId>harrow-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>harrow</groupId>
+      <artifactId>harrow-serving</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

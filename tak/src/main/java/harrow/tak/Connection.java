@@ -1,0 +1,186 @@
+package harrow.tak;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.DelimiterBasedFrameDecoder;
+import io.netty.handler.codec.TooLongFrameException;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** One client that has been let in. It reads the {@link Picture} as fast as its network allows. */
+final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements Source {
+  private static final String PROLOG = "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n";
+
+  /** A client is not read while so many of its events wait for the node, so it starves no other. */
+  private static final int MAX_OPEN = 64;
+
+  /** Overflow drops the oldest. Some feeds only ever write, and must not be stopped for that. */
+  private static final int MAX_NOTICES = 64;
+
+  /** Other clients have their turn after this much. */
+  private static final int TURN_BYTES = 32 << 10;
+
+  /** How long a client that is dropped has for reading why. */
+  private static final int FAREWELL_S = 1;
+
+  private final Channel channel;
+  private final Picture picture;
+  private final SharedMap map;
+  private final Consumer<String> log;
+  private final Queue<String> notices = new ArrayDeque<>();
+  private long revision;
+  private int open;
+  private boolean owesPong;
+  private boolean isScheduled;
+  private boolean isDropped;
+
+  Connection(Channel channel, Picture picture, SharedMap map, Consumer<String> log) {
+    this.channel = channel;
+    this.picture = picture;
+    this.map = map;
+    this.log = log;
+  }
+
+  void start() {
+    // A write to a client that has closed must not discard what it had sent.
+    channel.config().setAutoClose(false);
+    ByteBuf end = Unpooled.copiedBuffer(Cot.END, UTF_8);
+    channel
+        .pipeline()
+        .addLast(
+            new DelimiterBasedFrameDecoder(Cot.MAX_BYTES - Cot.END.length(), false, true, end),
+            this);
+    schedule();
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+    try {
+      if (!isDropped) {
+        take(CotParser.parse(ByteBufUtil.getBytes(frame)));
+      }
+    } catch (CotParser.Malformed e) {
+      drop("an event is malformed: " + e.getMessage());
+    }
+  }
+
+  private void take(Cot event) {
+    switch (event.kind()) {
+      case PING -> {
+        owesPong = true;
+        schedule();
+      }
+      case ADDRESSED ->
+          tell(
+              "Not sent: it was addressed to certain people, and every member of this group could read it. Use "
+                  + Cot.ALL_CHAT
+                  + ", or broadcast it.");
+      case POSITION, MARKER, DELETION, CHAT -> {
+        count(1);
+        var _ = map.share(event, this).whenComplete((_, _) -> count(-1));
+      }
+      case CONTROL -> {}
+    }
+  }
+
+  private void count(int change) {
+    open += change;
+    channel.config().setAutoRead(open < MAX_OPEN);
+  }
+
+  @Override
+  public void tell(String notice) {
+    if (!channel.isActive()) {
+      log.accept(
+          channel.remoteAddress()
+              + " has gone, and cannot be told: "
+              + notice.replaceAll("\\p{C}", " "));
+      return;
+    }
+    if (notices.size() >= MAX_NOTICES) {
+      notices.remove();
+    }
+    notices.add(notice);
+    schedule();
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    schedule();
+  }
+
+  private void schedule() {
+    if (!isScheduled && channel.isWritable()) {
+      isScheduled = true;
+      channel
+          .eventLoop()
+          .execute(() -> {
+            isScheduled = false;
+            write();
+          });
+    }
+  }
+
+  /** Writes some of what the client lacks, if it has room. */
+  void write() {
+    if (!channel.isWritable()) {
+      return;
+    }
+    ByteBuf out = channel.alloc().buffer();
+    if (owesPong) {
+      owesPong = false;
+      append(out, OwnEvents.pong());
+    }
+    while (!notices.isEmpty()) {
+      append(out, OwnEvents.notice(notices.remove()));
+    }
+    revision =
+        isDropped
+            ? picture.revision()
+            : picture.read(revision, this, xml -> append(out, xml) < TURN_BYTES);
+    if (out.isReadable()) {
+      var _ = channel.writeAndFlush(out);
+    } else {
+      out.release();
+    }
+    if (revision < picture.revision()) {
+      schedule();
+    }
+  }
+
+  private static int append(ByteBuf out, String xml) {
+    out.writeCharSequence(PROLOG, UTF_8);
+    out.writeCharSequence(xml, UTF_8);
+    return out.readableBytes();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (cause instanceof TooLongFrameException) {
+      drop("an event has over " + Cot.MAX_BYTES + " bytes");
+      return;
+    }
+    if (!(cause instanceof IOException)) {
+      log.accept("dropped " + channel.remoteAddress() + ": " + cause);
+    }
+    var _ = channel.close();
+  }
+
+  private void drop(String why) {
+    if (!isDropped) {
+      isDropped = true;
+      log.accept("dropped " + channel.remoteAddress() + ": " + why);
+      tell("Disconnected, since " + why + ".");
+      var _ = channel.eventLoop().schedule(() -> channel.close(), FAREWELL_S, TimeUnit.SECONDS);
+    }
+  }
+}

@@ -1,0 +1,223 @@
+package harrow.tak;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+
+/**
+ * The markers, deletions and chat that the node has yet to save. TAK has no acknowledgements, so a
+ * client never repeats one: each is tried until it is saved or stale, and its sender is told of any
+ * trouble. Chat is saved in order, and so are the changes of each marker.
+ */
+final class Outbox {
+  /** Overflow refuses the new event. */
+  private static final long MAX_BYTES = 16 << 20;
+
+  private static final int ITEM_BYTES = 256;
+
+  /** So many of the largest events are half of what a node holds for one client. */
+  private static final int WINDOW = 64;
+
+  /** A restart of the node takes less, and is not worth a word. */
+  private static final long QUIET_MS = 10_000;
+
+  private static final long FIRST_RETRY_MS = 1000;
+  private static final long LONGEST_RETRY_MS = 30_000;
+
+  /** Hands an event to the node. The future completes on the server's thread. */
+  interface Saver {
+    CompletableFuture<?> save(Cot event, Duration left);
+  }
+
+  private static final class Item {
+    final long serial;
+    final Cot event;
+    final Source source;
+    final long sinceMs;
+    final long untilMs;
+    final CompletableFuture<Void> tried = new CompletableFuture<>();
+    String trouble = "the node does not answer";
+    long retryMs;
+    long restMs;
+    boolean isAtNode;
+    boolean hasWarned;
+
+    /**
+     * Whether its sender has since been given another event of that uid, and so needs this back.
+     */
+    boolean isOvertaken;
+
+    Item(long serial, Cot event, Source source, long sinceMs, long untilMs) {
+      this.serial = serial;
+      this.event = event;
+      this.source = source;
+      this.sinceMs = sinceMs;
+      this.untilMs = untilMs;
+    }
+  }
+
+  private final Map<String, List<Item>> lanes = new HashMap<>();
+
+  /** The first item of each lane, unless it is at the node or rests after a failure. */
+  private final NavigableMap<Long, Item> ready = new TreeMap<>();
+
+  private final LongSupplier nowMs;
+  private final Saver saver;
+  private long serial;
+  private long bytes;
+  private int atNode;
+
+  Outbox(LongSupplier nowMs, Saver saver) {
+    this.nowMs = nowMs;
+    this.saver = saver;
+  }
+
+  /** The future completes once the event has had its first try, or has waited too long for it. */
+  CompletableFuture<Void> add(Cot event, Source source, Duration lifetime) {
+    if (bytes >= MAX_BYTES) {
+      source.tell(nameOf(event) + " was not shared: too much is waiting for the node.");
+      return CompletableFuture.completedFuture(null);
+    }
+    Item item =
+        new Item(
+            ++serial, event, source, nowMs.getAsLong(), nowMs.getAsLong() + lifetime.toMillis());
+    List<Item> same = lanes.computeIfAbsent(laneOf(event), _ -> new ArrayList<>());
+    same.add(item);
+    bytes += bytesOf(item);
+    if (same.size() == 1) {
+      ready.put(item.serial, item);
+      launch();
+    }
+    return item.tried;
+  }
+
+  /** The client that must not be given an event which has come from the node, if any. */
+  Source sourceOf(Cot event) {
+    return lanes.getOrDefault(laneOf(event), List.of()).stream()
+        .filter(item -> item.event.equals(event) && !item.isOvertaken)
+        .map(item -> item.source)
+        .findFirst()
+        .orElse(Source.ELSEWHERE);
+  }
+
+  /** All clients but that one have been given a change of that marker. */
+  void onShown(String uid, Source source) {
+    lanes
+        .getOrDefault(uid, List.of())
+        .forEach(item -> item.isOvertaken |= !item.source.equals(source));
+  }
+
+  /** Tries all again at once, since the node is back. */
+  void retryAll() {
+    lanes.values().forEach(same -> same.getFirst().retryMs = 0);
+    tick();
+  }
+
+  /** It is called about once a second. */
+  void tick() {
+    long now = nowMs.getAsLong();
+    for (Item item : lanes.values().stream().flatMap(List::stream).toList()) {
+      if (!item.isAtNode && now >= item.untilMs) {
+        giveUp(item);
+      } else if (!item.hasWarned && now >= item.sinceMs + QUIET_MS) {
+        item.hasWarned = true;
+        item.source.tell(
+            nameOf(item.event)
+                + " is not shared yet, and will be tried again: "
+                + item.trouble
+                + ".");
+        item.tried.complete(null);
+      }
+    }
+    for (List<Item> same : lanes.values()) {
+      if (!same.getFirst().isAtNode && now >= same.getFirst().retryMs) {
+        ready.put(same.getFirst().serial, same.getFirst());
+      }
+    }
+    launch();
+  }
+
+  int size() {
+    return lanes.values().stream().mapToInt(List::size).sum();
+  }
+
+  private void launch() {
+    while (atNode < WINDOW && !ready.isEmpty()) {
+      Item item = ready.pollFirstEntry().getValue();
+      item.isAtNode = true;
+      atNode++;
+      Duration left = Duration.ofMillis(Math.max(1, item.untilMs - nowMs.getAsLong()));
+      var _ =
+          saver
+              .save(item.event, left)
+              .whenComplete((_, failure) -> {
+                item.isAtNode = false;
+                atNode--;
+                if (failure == null) {
+                  onSaved(item);
+                } else {
+                  onFailed(item, Objects.requireNonNullElse(failure.getCause(), failure));
+                }
+                launch();
+              });
+    }
+  }
+
+  private void onSaved(Item item) {
+    if (item.hasWarned) {
+      item.source.tell(nameOf(item.event) + " has now been shared.");
+    }
+    remove(item);
+  }
+
+  private void onFailed(Item item, Throwable failure) {
+    item.trouble = String.valueOf(failure.getMessage());
+    item.restMs = Math.clamp(2 * item.restMs, FIRST_RETRY_MS, LONGEST_RETRY_MS);
+    item.retryMs = nowMs.getAsLong() + item.restMs;
+    lanes.getOrDefault(laneOf(item.event), List.of()).forEach(each -> each.trouble = item.trouble);
+    item.tried.complete(null);
+  }
+
+  private void giveUp(Item item) {
+    item.source.tell(
+        nameOf(item.event) + " went stale before it could be shared: " + item.trouble + ".");
+    remove(item);
+  }
+
+  private void remove(Item item) {
+    List<Item> same = Objects.requireNonNull(lanes.get(laneOf(item.event)));
+    same.remove(item);
+    ready.remove(item.serial);
+    bytes -= bytesOf(item);
+    if (same.isEmpty()) {
+      lanes.remove(laneOf(item.event));
+    } else if (!same.getFirst().isAtNode) {
+      ready.put(same.getFirst().serial, same.getFirst());
+    }
+    item.tried.complete(null);
+  }
+
+  /** No marker's uid is empty. */
+  private static String laneOf(Cot event) {
+    return event.kind() == Cot.Kind.CHAT ? "" : event.uid();
+  }
+
+  private static long bytesOf(Item item) {
+    return ITEM_BYTES + (long) item.event.xml().length();
+  }
+
+  private static String nameOf(Cot event) {
+    return switch (event.kind()) {
+      case CHAT -> "Your message";
+      case DELETION -> "Your deletion of " + event.uid();
+      default -> "Your marker " + event.uid();
+    };
+  }
+}

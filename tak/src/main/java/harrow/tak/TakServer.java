@@ -1,0 +1,142 @@
+package harrow.tak;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import harrow.serving.NettyLog;
+import harrow.serving.Port;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** The running server: a TCP port, one client of the node, and one thread that owns all state. */
+public final class TakServer implements AutoCloseable {
+  /** Overflow closes the new one. */
+  private static final int MAX_CLIENTS = 2048;
+
+  /** Changes are gathered for so long, since a write for each event and client costs too much. */
+  private static final long GATHER_MS = 50;
+
+  private static final long SWEEP_S = 30;
+  private static final Duration FINISH = Duration.ofSeconds(10);
+
+  private final EventLoopGroup loop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+  private final CompletableFuture<String> failure = new CompletableFuture<>();
+  private final Set<Connection> connections = new LinkedHashSet<>();
+  private final Picture picture = new Picture(TakServer::nowMs, this::onChange);
+  private final NodeLink node;
+  private final SharedMap map;
+  private final Consumer<String> log;
+  private boolean isGathering;
+
+  /** Chat is kept for {@code keep}. The log must never wait. */
+  public TakServer(String group, Duration keep, Consumer<String> log) {
+    this.log = log;
+    NettyLog.sendTo(log);
+    node = new NodeLink(group, loop, log, failure::complete);
+    map = new SharedMap(picture, node, keep, TakServer::nowMs, log);
+    every(1, map.outbox::tick);
+    every(SWEEP_S, picture::sweep);
+    loop.terminationFuture().addListener(_ -> failure.complete("its event loop has ended"));
+  }
+
+  private static long nowMs() {
+    return System.nanoTime() / 1_000_000;
+  }
+
+  private void every(long seconds, Runnable task) {
+    loop.next()
+        .scheduleWithFixedDelay(task, seconds, seconds, SECONDS)
+        .addListener(ended -> failure.complete(String.valueOf(ended.cause())));
+  }
+
+  /** Joins the group at the node with this socket. It may be tried again if no node is there. */
+  public TakServer join(Path socket) throws IOException, InterruptedException {
+    node.join(socket, map);
+    return this;
+  }
+
+  /** Returns the port. */
+  public int listen(InetSocketAddress address, Doorway doorway) throws IOException {
+    every(
+        1,
+        () ->
+            doorway
+                .unwelcome()
+                .forEach(
+                    channel -> refuse(channel, "its invitation has been withdrawn or replaced")));
+    return Port.open(
+            loop,
+            address,
+            (channel, socket) ->
+                doorway.consider(
+                    channel, socket, () -> admit(channel), why -> refuse(channel, why)))
+        .number();
+  }
+
+  private void admit(Channel channel) {
+    if (connections.size() >= MAX_CLIENTS) {
+      refuse(channel, MAX_CLIENTS + " clients are connected already");
+      return;
+    }
+    Connection connection = new Connection(channel, picture, map, log);
+    connections.add(connection);
+    channel.closeFuture().addListener(_ -> connections.remove(connection));
+    connection.start();
+  }
+
+  private void refuse(Channel channel, String why) {
+    log.accept("refused " + channel.remoteAddress() + ": " + why);
+    var _ = channel.close();
+  }
+
+  private void onChange() {
+    if (!isGathering) {
+      isGathering = true;
+      var _ =
+          loop.schedule(
+              () -> {
+                isGathering = false;
+                List.copyOf(connections).forEach(Connection::write);
+              },
+              GATHER_MS,
+              MILLISECONDS);
+    }
+  }
+
+  /** Waits until it can serve no more, and says why. */
+  public String awaitFailure() {
+    return failure.join();
+  }
+
+  /** Gives the node some time to save what waits for it, and logs how much is then lost. */
+  public void finish() throws InterruptedException {
+    long endMs = nowMs() + FINISH.toMillis();
+    while (unsaved() > 0 && nowMs() < endMs) {
+      Thread.sleep(GATHER_MS);
+    }
+    if (unsaved() > 0) {
+      log.accept("stopping with markers or chat that the node has not saved: " + unsaved());
+    }
+  }
+
+  private int unsaved() {
+    return loop.isShuttingDown() ? 0 : CompletableFuture.supplyAsync(map.outbox::size, loop).join();
+  }
+
+  @Override
+  public void close() {
+    node.close();
+    loop.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
+  }
+}

@@ -1,0 +1,209 @@
+package harrow.tak;
+
+import static harrow.tak.Events.parse;
+import static harrow.tak.Events.xml;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.client.Event;
+import harrow.client.Member;
+import harrow.client.Payload;
+import harrow.client.Stamp;
+import harrow.client.StoreEvent;
+import harrow.client.Value;
+import harrow.tak.CotParser.Malformed;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** The races that real nodes seldom show. The test plays the node. */
+class SharedMapTest implements SharedMap.Group {
+  private static final String OPEN = xml("ford", "a-h-G", "h-e", "open");
+  private static final String CLOSED = xml("ford", "a-h-G", "h-e", "closed");
+
+  private long nowMs;
+  private final Queue<CompletableFuture<Stamp>> asked = new ArrayDeque<>();
+  private final Picture picture = new Picture(() -> nowMs, () -> {});
+  private final SharedMap map =
+      new SharedMap(picture, this, Duration.ofHours(1), () -> nowMs, _ -> {});
+  private final Phone ana = new Phone();
+  private final Phone bo = new Phone();
+
+  private final class Phone implements Source {
+    final List<String> notices = new ArrayList<>();
+    long revision;
+
+    @Override
+    public void tell(String notice) {
+      notices.add(notice);
+    }
+
+    void send(String xml) throws Malformed {
+      var _ = map.share(parse(xml), this);
+    }
+
+    List<String> news() {
+      List<String> events = new ArrayList<>();
+      revision = picture.read(revision, this, events::add);
+      return events;
+    }
+  }
+
+  @Test
+  void aSenderThatWasShownARivalGetsItsWinnerBack() throws Malformed {
+    ana.send(OPEN);
+    told("1", CLOSED);
+    assertThat(ana.news()).containsExactly(CLOSED);
+    asked.remove().complete(new Stamp("2"));
+
+    assertThat(ana.news()).containsExactly(OPEN);
+  }
+
+  @Test
+  void aMarkerThatACrashLeftInDoubtIsShownOnceAndNotEchoed() throws Malformed {
+    ana.send(OPEN);
+    asked.remove().completeExceptionally(new IOException("the node is not running"));
+    told("1", OPEN);
+    assertThat(bo.news()).containsExactly(OPEN);
+    map.outbox.retryAll();
+    asked.remove().complete(new Stamp("2"));
+    told("2", OPEN);
+
+    assertThat(bo.news()).isEmpty();
+    assertThat(ana.news()).isEmpty();
+  }
+
+  @Test
+  void aRetryDoesNotUndoALaterChange() throws Malformed {
+    ana.send(OPEN);
+    ana.send(CLOSED);
+    asked.remove().completeExceptionally(new IOException("the disk is full"));
+    assertThat(asked).isEmpty();
+    pass(1000);
+    asked.remove().complete(new Stamp("1"));
+    asked.remove().complete(new Stamp("2"));
+    told("1", OPEN);
+
+    assertThat(bo.news()).containsExactly(CLOSED);
+  }
+
+  @Test
+  void newChatDoesNotOvertakeALineThatWaitsForARetry() throws Malformed {
+    String first = xml("1", "b-t-f", "h-e", "go");
+    String second = xml("2", "b-t-f", "h-e", "stop");
+    ana.send(first);
+    asked.remove().completeExceptionally(new IOException("the node is not running"));
+    ana.send(second);
+    map.outbox.retryAll();
+    asked.remove().complete(new Stamp(""));
+    asked.remove().complete(new Stamp(""));
+
+    assertThat(bo.news()).containsExactly(first, second);
+    assertThat(ana.news()).isEmpty();
+  }
+
+  @Test
+  void aSenderIsToldOfAMarkerThatCannotBeSaved() throws Malformed {
+    ana.send(OPEN);
+    asked.remove().completeExceptionally(new IOException("the disk is full"));
+    pass(10_000);
+    asked.remove().completeExceptionally(new IOException("the disk is full"));
+    pass(50_000);
+
+    assertThat(ana.notices)
+        .satisfiesExactly(
+            first -> assertThat(first).contains("ford is not shared yet", "the disk is full"),
+            last -> assertThat(last).contains("ford went stale"));
+    assertThat(bo.news()).isEmpty();
+    assertThat(map.outbox.size()).isZero();
+  }
+
+  @Test
+  void aSlowClientLearnsOfADeletionThatHasGoneStale() {
+    told("1", OPEN);
+    bo.news();
+    String deletion = xml("d", "t-x-d-d", "m-g", "<link uid='ford'/>");
+    map.on(new StoreEvent.Changed(value("2", deletion, false, 1)));
+    pass(30_000);
+
+    assertThat(bo.news()).containsExactly(deletion);
+  }
+
+  @Test
+  void aMarkerThatARevocationVoidsIsDeleted() throws Malformed {
+    told("5", OPEN);
+    map.on(new StoreEvent.Dropped("ops", "tak/ford", new Stamp("5")));
+    map.on(new StoreEvent.Changed(value("5", CLOSED, true, 60)));
+
+    assertThat(parse(bo.news().getFirst()).kind()).isEqualTo(Cot.Kind.DELETION);
+  }
+
+  @Test
+  void aPositionThatComesBackLateDoesNotMoveItsUnitBack() throws Malformed {
+    String here = xml("ana", "a-f-G", "m-g", "here");
+    String there = xml("ana", "a-f-G", "m-g", "there");
+    ana.send(here);
+    ana.send(there);
+    heard(here);
+
+    assertThat(bo.news()).containsExactly(there);
+    assertThat(ana.news()).isEmpty();
+    pass(60_000);
+    assertThat(new Phone().news()).isEmpty();
+  }
+
+  @Test
+  void whatAnotherProgramHasAddressedIsNotShown() {
+    String address = "<marti><dest callsign='maria'/></marti>";
+    heard(xml("unit", "a-f-G", "m-g", address));
+    told("1", xml("ford", "a-h-G", "h-e", address));
+
+    assertThat(bo.news()).isEmpty();
+  }
+
+  private void pass(long durationMs) {
+    nowMs += durationMs;
+    map.outbox.tick();
+  }
+
+  private void heard(String xml) {
+    map.on(new Event.Message("ops", "view", 1, new Member("cy", "1"), new Payload.Text(xml)));
+  }
+
+  private void told(String stamp, String xml) {
+    map.on(new StoreEvent.Changed(value(stamp, xml, false, 60)));
+  }
+
+  private static Value value(String stamp, String xml, boolean cleared, int seconds) {
+    return new Value(
+        "ops",
+        "tak/ford",
+        new Stamp(stamp),
+        "cy",
+        cleared,
+        new Payload.Text(xml),
+        Optional.of(Duration.ofSeconds(seconds)));
+  }
+
+  @Override
+  public CompletableFuture<?> send(String xml) {
+    return new CompletableFuture<>();
+  }
+
+  @Override
+  public CompletableFuture<Stamp> put(String key, String xml, Duration left) {
+    CompletableFuture<Stamp> answer = new CompletableFuture<>();
+    asked.add(answer);
+    return answer;
+  }
+
+  @Override
+  public CompletableFuture<?> keep(String xml, Duration left) {
+    return put("", xml, left);
+  }
+}
