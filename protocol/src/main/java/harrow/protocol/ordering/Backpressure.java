@@ -40,7 +40,7 @@ record Backpressure(Links links, Spreader spreader, Followers followers) {
   /** Whether this site's uplink is thin, and it or the link to the parent has lately been full. */
   boolean isWayUpFull(@Nullable Link parent) {
     return (spreader.isUplinkLimited() || (parent != null && parent.isCongested()))
-        && !links.budget().uplinkRate().isAmple();
+        && !spreader.isUplinkAmple();
   }
 
   /** Whether bulk must leave the room that there is to something that ranks above it. */

@@ -174,6 +174,10 @@ final class Spreader {
     return links.budget().controller.isLimited();
   }
 
+  boolean isUplinkAmple() {
+    return links.budget().uplinkRate().isAmple();
+  }
+
   boolean isUplinkFull() {
     return links.budget().isFull();
   }
