@@ -319,7 +319,7 @@ public final class Group {
 
   /** Whether a view change is under way or near, so that every millisecond counts. */
   public boolean isChanging() {
-    return views.open() == null;
+    return views.open() == null || seat.awaitsView();
   }
 
   private boolean pollAll() {

@@ -244,16 +244,21 @@ final class Rekey {
   }
 
   /**
-   * V26: no send is confirmed until a lost member is out of the view, and a newcomer may be cold or
-   * unvetted. So where a second view is cheap, the first does not wait for newcomers.
+   * V26: others' sends wait for a call, and a newcomer may be cold or still vetting its parent. So
+   * where a second view is cheap, one is called only once it has reported, and never for a loss.
    */
-  private boolean isCalled(Channel child, Cause cause, RollCallFrame.Heard heard) {
-    return !probation.keepsWaiting(child)
-        && !(cause == Cause.LOSS
-            && views.current() instanceof View view
-            && view.id() == heard.view()
-            && view.stability().hasSlack()
-            && !view.lists(child));
+  private boolean isCalled(Channel link, Cause cause, RollCallFrame.Heard heard) {
+    if (probation.keepsWaiting(link)) {
+      return false;
+    }
+    if (!(views.current() instanceof View view)
+        || !view.stability().hasSlack()
+        || view.lists(link)) {
+      return true;
+    }
+    return (cause != Cause.LOSS || view.id() != heard.view())
+        && tree.child(link) instanceof Tree.Child child
+        && child.report != null;
   }
 
   private Bases bases() {
@@ -298,6 +303,14 @@ final class Rekey {
     if (rollCall() instanceof RollCall current
         && isCalled(child, current.cause(), current.heard())) {
       current.include(child, views.current() instanceof View view && view.lists(child));
+    }
+  }
+
+  void childReported(Channel child) {
+    if (rollCall() instanceof RollCall current
+        && !current.called().contains(child)
+        && isCalled(child, current.cause(), current.heard())) {
+      current.include(child, false);
     }
   }
 

@@ -356,7 +356,10 @@ final class Seat implements Surroundings {
     }
     // A move that only improves the tree would spoil an early call (V21).
     long calmView = views.open() == null || rekey.isPreparing() ? 0 : views.id();
-    overlay.selector.poll(calmView, rekey.isUnderWay(), rekey.isCollecting());
+    // V26: under another view's root, the loss would have to wait for the merge.
+    boolean seesLossThrough =
+        rekey.isPreparing() && tree.isRoot() && view != null && view.isSequencer();
+    overlay.selector.poll(calmView, rekey.isUnderWay() || seesLossThrough, rekey.isCollecting());
     overlay.flattener.poll(views.open() == null ? 0 : views.id(), rekey.isUnderWay());
     if (view != null) {
       attendance.poll(view);
@@ -498,6 +501,11 @@ final class Seat implements Surroundings {
 
   boolean mayBeListedLater() {
     return rekey.hasAnsweredSinceInstall();
+  }
+
+  /** Whether an answer or an install may come at any moment, though the view may still be open. */
+  boolean awaitsView() {
+    return rekey.isUnderWay() || rekey.isPreparing();
   }
 
   boolean isRekeying() {

@@ -92,7 +92,13 @@ final class TreeReceiver {
           bar(twin);
         }
       }
-      case Report report -> traffic.onReport(from, report);
+      case Report report -> {
+        boolean first = tree.child(from) instanceof Tree.Child child && child.report == null;
+        traffic.onReport(from, report);
+        if (first) {
+          rekey.childReported(from);
+        }
+      }
       case Alarm alarm -> losses.onAlarm(from, alarm);
     }
   }

@@ -16,7 +16,9 @@ import harrow.protocol.frame.RollCallFrame.Doubt;
 import harrow.protocol.frame.RollCallFrame.Heard;
 import harrow.protocol.frame.TreeFrame.Attach;
 import harrow.protocol.frame.TreeFrame.Detach;
+import harrow.protocol.frame.TreeFrame.Hello;
 import harrow.protocol.frame.TreeFrame.Lead;
+import harrow.protocol.frame.TreeFrame.Place;
 import harrow.protocol.frame.TreeFrame.Report;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -43,32 +45,56 @@ class LossFirstTest {
     assertOneView(1);
   }
 
-  /** It neither reports nor answers, as while it vets its parent (R7). */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aNewcomerThatIsNotReadyDoesNotHoldItUp(boolean prepares) {
     form(40 * MS, 2);
-    Host root = hosts.getFirst();
     Host newcomer = mesh.start(mesh.enrol("newcomer", GROUP), hosts.getLast().contact().site());
     talk(3 * SECOND);
-    List<Frame> said = new ArrayList<>();
-    for (Host host : hosts) {
-      new Implant(host)
-          .tamper((from, frame) -> {
-            boolean withheld =
-                from.equals(newcomer.name())
-                    ? said.add(frame) && (frame instanceof Report || frame instanceof Answer)
-                    : !prepares && host == root && frame instanceof Doubt;
-            return withheld ? List.of() : List.of(frame);
-          });
-    }
-    newcomer.join(GROUP);
-    mesh.await(SECOND, "its attaching", () -> said.contains(new Attach(GROUP)));
+    attachUnready(newcomer, !prepares);
 
     hosts.remove(3).kill();
     talk(1200 * MS);
 
     assertOneView(prepares ? 1 : 0);
+  }
+
+  /** The side that comes back is stopped from the call until the install. */
+  @Test
+  void norDoesItHoldUpAMerge() {
+    form(40 * MS, 2);
+    Host newcomer = mesh.start(mesh.enrol("newcomer", GROUP), hosts.getLast().contact().site());
+    mesh.split(hosts.subList(2, 4));
+    talk(3 * SECOND);
+    attachUnready(newcomer, false);
+
+    mesh.heal();
+
+    mesh.awaitView(2 * SECOND, hosts);
+  }
+
+  @Test
+  void aSequencerSeesALossThroughBeforeItJoinsABetterTree() {
+    form(40 * MS, 2);
+    List<Host> side = new ArrayList<>(hosts.subList(2, 6));
+    mesh.split(side);
+    talk(5 * SECOND);
+    Host sequencer = side.getFirst();
+    long exchanges = sequencer.count(Counter.REKEY_DH);
+    sequencer.forgetEvents();
+
+    side.removeLast().kill();
+    sequencer.send(GROUP, "order");
+    mesh.await(SECOND, "an early call", () -> sequencer.count(Counter.REKEY_DH) > exchanges);
+    mesh.heal();
+    Host best = hosts.getFirst();
+    new Implant(sequencer)
+        .hear(best, new Hello(GROUP, new Place(List.of(best.rank()), true), true));
+    mesh.awaitView(3 * SECOND, hosts.subList(0, 5));
+
+    assertThat(sequencer.all(Event.View.class))
+        .extracting(Event.View::cause)
+        .containsExactly("loss", "merge");
   }
 
   @Test
@@ -165,6 +191,23 @@ class LossFirstTest {
 
     assertThat(hosts.stream().flatMap(host -> host.all(Event.View.class).stream()))
         .allMatch(view -> view.members().size() == hosts.size());
+  }
+
+  /** It neither reports nor answers, as while it vets its parent (R7). */
+  private void attachUnready(Host newcomer, boolean losesDoubts) {
+    List<Frame> said = new ArrayList<>();
+    for (Host host : hosts) {
+      new Implant(host)
+          .tamper((from, frame) -> {
+            boolean withheld =
+                from.equals(newcomer.name())
+                    ? said.add(frame) && (frame instanceof Report || frame instanceof Answer)
+                    : losesDoubts && frame instanceof Doubt;
+            return withheld ? List.of() : List.of(frame);
+          });
+    }
+    newcomer.join(GROUP);
+    mesh.await(SECOND, "its attaching", () -> said.contains(new Attach(GROUP)));
   }
 
   private void form(long crossingUs, int membersEach) {
