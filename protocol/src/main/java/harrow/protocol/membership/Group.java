@@ -74,7 +74,7 @@ public final class Group {
   private boolean holdsSends;
 
   private long spanUs;
-  private int children;
+  private int descendants;
   private long leaveUs = NEVER;
   private long leftByUs = NEVER;
   private String leaveReason = "";
@@ -284,13 +284,13 @@ public final class Group {
       lives = work();
       holdsSends = outbox.mayHold();
       spanUs = seat.spanUs();
-      children = seat.childCount();
+      descendants = seat.descendants();
     } else {
       seat.acknowledge();
     }
     hasListened = false;
     blocked = station.agenda.retries() > retries;
-    station.agenda.onGroupTurn(spanUs, children);
+    station.agenda.onGroupTurn(spanUs, descendants);
     return lives;
   }
 

@@ -278,8 +278,13 @@ final class Seat implements Surroundings {
     coordinator.noteIfFruitless();
   }
 
-  int childCount() {
-    return tree.children().size();
+  /** How many members hang below this one, as its children last reported. */
+  int descendants() {
+    int count = 0;
+    for (Tree.Child child : tree.children()) {
+      count += child.report == null ? 1 : child.report.size();
+    }
+    return count;
   }
 
   long spanUs() {

@@ -9,7 +9,7 @@ import static harrow.protocol.station.Agenda.MS;
  */
 public enum Level {
   IDLE(0, 0),
-  LOW(15, 5),
+  LOW(15, 15),
   MEDIUM(35, 20),
   HIGH(60, 45),
   FULL(90, 75),
@@ -64,7 +64,7 @@ public enum Level {
     return isStarved() ? STARVED.cycleUs / 2 : cycleUs;
   }
 
-  /** How long a packet may wait to be filled. The node's rest adds to that, so it starts small. */
+  /** How long a packet may wait to be filled. It is less than the node's interval can be. */
   public long gatherUs() {
     return gatherUs;
   }

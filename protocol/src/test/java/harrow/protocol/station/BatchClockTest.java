@@ -22,7 +22,7 @@ class BatchClockTest {
   private final Agenda agenda = new Agenda(0);
   private long spanUs = WIDE_SPAN_US;
   private long workUs;
-  private int children;
+  private int descendants;
   private int packetBytes = 100;
   private boolean uplinkIsLimited;
 
@@ -49,9 +49,27 @@ class BatchClockTest {
   }
 
   @Test
+  void aSlowLeafRestsNoLongerThanItsPeersWhileTheMachineHasRoom() {
+    workUs = 1500;
+    machineIsBusy(0.7);
+    pollsIn(15 * SECOND, 0);
+    assertThat(pollsIn(SECOND, 0)).isEqualTo(40);
+    assertThat(agenda.shortage()).isEqualTo(Level.IDLE);
+  }
+
+  @Test
+  void onAFullMachineEvenARootRests() {
+    workUs = 3 * MS;
+    descendants = 100;
+    machineIsBusy(1);
+    pollsIn(20 * SECOND, 0);
+    assertThat(pollsIn(SECOND, 0)).isBetween(20L, 25L);
+  }
+
+  @Test
   void aParentWithTheSameCostsHardlyRests() {
     workUs = 500;
-    children = 20;
+    descendants = 20;
     pollsIn(3 * SECOND, 0);
     assertThat(pollsIn(SECOND, 0)).isGreaterThan(200);
     assertThat(agenda.level()).isEqualTo(Level.IDLE);
@@ -60,7 +78,7 @@ class BatchClockTest {
   @Test
   void aParentDoesNotFillItsCoreWithPolls() {
     workUs = 15 * MS;
-    children = 40;
+    descendants = 40;
     pollsIn(5 * SECOND, 0);
     assertThat(agenda.load.busyPercent()).isLessThan(75);
   }
@@ -156,7 +174,7 @@ class BatchClockTest {
     assertThat(pollsIn(SECOND, 0)).isEqualTo(10);
     assertThat(agenda.shortage()).isEqualTo(Level.FULL);
 
-    children = 4;
+    descendants = 4;
     pollsIn(15 * SECOND, 0);
     assertThat(pollsIn(SECOND, 0)).isBetween(20L, 25L);
   }
@@ -241,7 +259,7 @@ class BatchClockTest {
       long nextUs = Math.max(agenda.wakeUs(), agenda.nowUs() + Math.max(workUs, INPUT_GAP_US));
       agenda.moveTo(nextUs + lateUs);
       assertThat(agenda.beginPoll()).isTrue();
-      agenda.onGroupTurn(spanUs, children);
+      agenda.onGroupTurn(spanUs, descendants);
       agenda.load.onPacket(packetBytes);
       agenda.endPoll(uplinkIsLimited);
       agenda.heldUp(agenda.nowUs() + workUs, workUs);
