@@ -66,8 +66,8 @@ class NarrowPathIT {
     netcheckShows(field.ben, 1452);
 
     field.narrow(field.ben, 1280);
-    // A node goes on probing for 4 s, and takes a request in that time as part of the same check.
-    field.ana.run("sleep 5");
+    // A node takes a request within a second of the last as part of the same check.
+    field.ana.run("sleep 2");
 
     netcheckShows(field.ben, 1232);
   }

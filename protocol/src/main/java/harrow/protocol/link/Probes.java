@@ -28,6 +28,9 @@ public final class Probes {
   private static final long DURATION_US = 4 * SECOND;
   private static final long ROUND_US = 250 * MS;
 
+  /** One check repeats its requests five times in this long, so a later one begins another. */
+  private static final long SAME_CHECK_US = SECOND;
+
   /** Those that have not answered go first, but not so far that the others' answers grow old. */
   private static final long HEAD_START_US = 2 * SECOND;
 
@@ -60,26 +63,33 @@ public final class Probes {
 
   /** Probes that address for the next few seconds. */
   public void request(Address address) {
-    if (!targets.containsKey(address)) {
+    Target known = targets.get(address);
+    if (known == null) {
       if (targets.size() >= MOST_TARGETS) {
         throw new IllegalArgumentException(
             "this node is already probing %d addresses; try again in a few seconds"
                 .formatted(MOST_TARGETS));
       }
-      // The path may have changed since a large packet last tried it.
-      if (linkAt(address) instanceof Link link) {
-        link.forgetPacketSize();
-        if (link.isSilent()) {
-          // Only a dial would try where the peer is said to be now, and the next may be far off.
-          link.peer.forEachAddress(link.route::consider);
-        }
+      if (linkAt(address) instanceof Link link && link.isSilent()) {
+        // Only a dial would try where the peer is said to be now, and the next may be far off.
+        link.peer.forEachAddress(link.route::consider);
       }
+      forgetPacketSize(address);
       targets.computeIfAbsent(address, Target::new).wasListed =
           links.unprovedAddresses.has(address);
       links.forgetAlias(address);
+    } else if (agenda.nowUs() - (known.untilUs - DURATION_US) > SAME_CHECK_US) {
+      forgetPacketSize(address);
     }
     targets.computeIfAbsent(address, Target::new).untilUs = agenda.nowUs() + DURATION_US;
     agenda.soon();
+  }
+
+  /** The path may have changed since a large packet last tried it. */
+  private void forgetPacketSize(Address address) {
+    if (linkAt(address) instanceof Link link) {
+      link.forgetPacketSize();
+    }
   }
 
   /** Each peer that has answered a running probe from another address, under the one probed. */

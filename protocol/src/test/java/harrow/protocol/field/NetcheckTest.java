@@ -75,6 +75,21 @@ class NetcheckTest {
     assertThat(check(ana, List.of(eve.address()))).containsOnly(Reach.UP);
   }
 
+  /** B1780: a quick second check was taken for the first, and repeated its size. */
+  @Test
+  void aCheckSoonAfterAnotherMeasuresThePathAgain() {
+    Machine ben = field.add("ben", "hq").start();
+    Machine ana = field.add("ana", "hq").start(ben);
+    check(ana, List.of(ben.address()));
+    assertThat(ana.status().peers().getFirst().packetBytes()).isEqualTo(1452);
+
+    field.setMtu(1280);
+    field.run(SECOND);
+    check(ana, List.of(ben.address()));
+
+    assertThat(ana.status().peers().getFirst().packetBytes()).isEqualTo(1232);
+  }
+
   private Machine behindAThinUplink(Machine... peers) {
     Machine ana = field.add("ana", "valley");
     ana.uplinkRate = Promised.LEAST_UPLINK_RATE;
