@@ -2,6 +2,8 @@ package harrow.cli;
 
 import harrow.cli.ca.CaCommand;
 import harrow.cli.demo.DemoCommand;
+import harrow.cli.fleet.AssignCommand;
+import harrow.cli.fleet.FleetCommand;
 import harrow.cli.front.Watchdog;
 import harrow.cli.inspect.NetcheckCommand;
 import harrow.cli.inspect.StatusCommand;
@@ -56,6 +58,8 @@ public final class Main {
           LeaveCommand.class,
           StatusCommand.class,
           NetcheckCommand.class,
+          FleetCommand.class,
+          AssignCommand.class,
           WebCommand.class,
           MqttCommand.class,
           TakCommand.class,

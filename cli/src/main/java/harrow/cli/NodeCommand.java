@@ -3,6 +3,7 @@ package harrow.cli;
 import harrow.node.Log;
 import harrow.node.Node;
 import harrow.node.Preflight;
+import harrow.node.settings.FleetOptions;
 import harrow.node.settings.Options;
 import harrow.node.settings.Settings;
 import harrow.node.settings.Source;
@@ -145,6 +146,28 @@ final class NodeCommand implements Callable<Integer> {
       description = "Serve Prometheus metrics over HTTP. Default port: 9740.")
   private @Nullable String metrics;
 
+  // Off by default: the group's other members can read the reports, and a coordinator can move the
+  // device in and out of groups. It gains that nobody need visit the device to see or move it.
+  // `harrow ca apply` turns it on for the rows that name coordinators. See journal/fleet.md.
+  @Option(
+      names = "--fleet",
+      paramLabel = "GROUP",
+      description = "Report to harrow fleet in this group, such as fleet.valley.")
+  private String fleet = "";
+
+  @Option(
+      names = {"--coordinator", "--coordinators"},
+      paramLabel = "NAME",
+      split = ",",
+      description = "Obey harrow assign from this device. Default: from none.")
+  private List<String> coordinators = new ArrayList<>();
+
+  @Option(
+      names = "--fleet-list",
+      paramLabel = "FILE",
+      description = "The devices that this node coordinates, from 'harrow ca apply'.")
+  private @Nullable Path fleetList;
+
   @Option(
       names = "--config",
       paramLabel = "FILE",
@@ -180,7 +203,8 @@ final class NodeCommand implements Callable<Integer> {
             relay,
             metered,
             showGrants,
-            keepChat);
+            keepChat,
+            new FleetOptions(fleet, coordinators, fleetList));
     Source source = Source.read(flags, config);
     Settings settings = Settings.check(source.options());
     settings.checkPeerFamilies(log::warn);

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param informed peers that have confirmed that they hold every revocation handed to it
  * @param overruled groups in which its last join or leave, of an earlier run, has not taken effect
  * @param troubles what is wrong on its own machine
+ * @param fleetList the path of the list of the devices that it coordinates, or empty
  */
 public record Status(
     String node,
@@ -43,7 +44,8 @@ public record Status(
     Map<String, Long> counters,
     List<Disk> stores,
     List<String> overruled,
-    List<Trouble> troubles) {
+    List<Trouble> troubles,
+    String fleetList) {
   /** One with nothing overruled, and no troubles. */
   public Status(
       String node,
@@ -82,7 +84,8 @@ public record Status(
         counters,
         stores,
         List.of(),
-        List.of());
+        List.of(),
+        "");
   }
 
   /**

@@ -159,7 +159,8 @@ final class Wire {
         Collections.unmodifiableMap(counters),
         list(json, "stores", KeptWire::disk),
         texts(json, "overruled"),
-        list(json, "troubles", Wire::trouble));
+        list(json, "troubles", Wire::trouble),
+        text(json, "fleet_list"));
   }
 
   private static Status.Trouble trouble(JsonNode json) {

@@ -111,6 +111,12 @@ public final class CredentialFiles {
             () -> new CredentialException(file + " is damaged, or from another authority"));
   }
 
+  /** Only for carrying it to its device, which will check it. It may be forged. */
+  public static Credential loadUnchecked(Path file) throws CredentialException {
+    return Credential.parse(TextFiles.readLine(file, CREDENTIAL))
+        .orElseThrow(() -> new CredentialException(file + " is damaged"));
+  }
+
   /** From a device's directory or the authority's own. */
   public static Authority loadAuthority(Path directory) throws CredentialException {
     return new Authority(readKey(directory.resolve(AUTHORITY), AUTHORITY));

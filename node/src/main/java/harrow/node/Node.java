@@ -118,12 +118,23 @@ public final class Node {
       OwnCredential credential =
           new OwnCredential(
               settings, switchboard.protocol(), store, work -> running.join().submit(work), log);
+      NamedGroups named = new NamedGroups(settings.state(), log::warn);
+      FleetHost fleet =
+          new FleetHost(
+              settings,
+              switchboard,
+              credential,
+              state,
+              named,
+              work -> running.join().submit(work),
+              log);
       OwnSettings own =
           new OwnSettings(
               source,
-              new NamedGroups(settings.state(), log::warn),
+              named,
               switchboard,
               credential,
+              fleet,
               work -> running.join().submit(work),
               log);
       switchboard.reloadWith(own);
@@ -147,6 +158,7 @@ public final class Node {
               log::warn)) {
         Loop loop = new Loop(selector, udp, clients, switchboard, clock);
         running.complete(loop);
+        fleet.begin(troubles);
         try (parts) {
           start(parts, settings, tcp, () -> read(loop, switchboard, clients, udp));
           termination.onSignal(() -> {
@@ -337,6 +349,7 @@ public final class Node {
         identity.authority().fingerprint(),
         credential::grants,
         clock.startedMs(),
-        troubles);
+        troubles,
+        settings.fleet().list() instanceof Path list ? list.toAbsolutePath().toString() : "");
   }
 }

@@ -21,6 +21,7 @@ final class OwnCredential implements Switchboard.Reloader {
   private final Consumer<LongConsumer> loop;
   private final Log log;
   private Identity identity;
+  private Credential inFile;
 
   OwnCredential(
       Settings settings,
@@ -30,10 +31,15 @@ final class OwnCredential implements Switchboard.Reloader {
       Log log) {
     file = settings.credentials().resolve(CredentialFiles.CREDENTIAL);
     identity = settings.identity();
+    inFile = identity.credential();
     this.protocol = protocol;
     this.store = store;
     this.loop = loop;
     this.log = log;
+  }
+
+  Identity identity() {
+    return identity;
   }
 
   List<String> grants() {
@@ -58,18 +64,24 @@ final class OwnCredential implements Switchboard.Reloader {
 
   private void take(
       long nowUs, Credential found, Consumer<List<String>> granted, Consumer<String> failed) {
-    if (!found.equals(identity.latest())) {
+    // The file stays as it was when a coordinator sends a wider one.
+    if (!found.equals(inFile) && !found.equals(identity.latest())) {
       try {
-        identity = identity.widenedBy(found);
+        widen(nowUs, found);
       } catch (IllegalArgumentException refusal) {
         failed.accept(file + ": " + refusal.getMessage());
         return;
       }
-      store.widen(identity);
-      protocol.widen(nowUs, found);
-      log.info(
-          "widened generation=" + found.generation() + " grants=" + String.join(",", grants()));
     }
+    inFile = found;
     granted.accept(grants());
+  }
+
+  /** Throws {@link IllegalArgumentException}, with a reason, unless that widens the one in use. */
+  void widen(long nowUs, Credential wider) {
+    identity = identity.widenedBy(wider);
+    store.widen(identity);
+    protocol.widen(nowUs, wider);
+    log.info("widened generation=" + wider.generation() + " grants=" + String.join(",", grants()));
   }
 }

@@ -13,13 +13,14 @@ import java.util.function.LongConsumer;
 
 /**
  * Keeps the node in the groups that its settings name, at the start and at each reload. Of a naming
- * and a leave, the later stands. Whatever the settings say that is not in force is a trouble.
+ * and a leave, the later stands, and so it is with a coordinator's instruction. Whatever the settings say that is not in force is a trouble.
  */
 final class OwnSettings implements Switchboard.Reloader {
   private final Source first;
   private final NamedGroups named;
   private final Switchboard switchboard;
   private final OwnCredential credential;
+  private final FleetHost fleet;
   private final Consumer<LongConsumer> loop;
   private final Log log;
   private final List<String> dropped = new ArrayList<>();
@@ -30,17 +31,20 @@ final class OwnSettings implements Switchboard.Reloader {
       NamedGroups named,
       Switchboard switchboard,
       OwnCredential credential,
+      FleetHost fleet,
       Consumer<LongConsumer> loop,
       Log log) {
     first = latest = source;
     this.named = named;
     this.switchboard = switchboard;
     this.credential = credential;
+    this.fleet = fleet;
     this.loop = loop;
     this.log = log;
   }
 
   void start(long nowUs) {
+    fleet.start(nowUs);
     take(nowUs, first);
   }
 
@@ -76,7 +80,7 @@ final class OwnSettings implements Switchboard.Reloader {
   }
 
   private void take(long nowUs, Source source) {
-    List<String> groups = source.options().groups();
+    List<String> groups = fleet.groupsGiven(source.options().groups());
     for (String group : groups) {
       if (!named.has(group) || !switchboard.protocol().hasLeft(group)) {
         switchboard.stayIn(nowUs, group);
@@ -93,7 +97,7 @@ final class OwnSettings implements Switchboard.Reloader {
     Options options = latest.options();
     List<String> texts = new ArrayList<>();
     for (String group : options.groups()) {
-      if (switchboard.protocol().hasLeft(group)) {
+      if (named.has(group) && switchboard.protocol().hasLeft(group)) {
         texts.add(
             "the settings name %s, but this device has since left it, and stays out until a client joins"
                 .formatted(group));

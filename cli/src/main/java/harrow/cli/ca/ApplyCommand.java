@@ -29,8 +29,8 @@ import picocli.CommandLine.Spec;
     header = "Enrol a fleet from a roster, or bring it up to date.",
     description = {
       "The roster is a CSV file with the columns name and groups, and optionally join,",
-      "site and peers. Spaces separate a cell's items. Each DIR/NAME/ gets credentials",
-      "and a harrow.toml: take it to its device, and run `harrow ca install` there.",
+      "site, peers and coordinators. Spaces separate a cell's items. Each DIR/NAME/ gets",
+      "credentials and a harrow.toml: run `harrow ca install` on it at its device.",
       "Run again, even after a kill, it does only what is left. It never revokes."
     },
     footerHeading = "%nExample:%n",
@@ -103,10 +103,12 @@ final class ApplyCommand implements Callable<Integer> {
   private List<Change> plan(RosterFile roster, CertificateAuthority ca) throws IOException {
     SortedMap<Integer, String> problems = new TreeMap<>(roster.problems());
     List<Change> changes = new ArrayList<>();
+    FleetPlan fleet = new FleetPlan(roster.rows(), ca);
+    fleet.warnings().forEach(this::warn);
     Chore chore = new Chore("rows checked", roster.rows().size(), err());
     for (RosterFile.Row row : roster.rows()) {
       try {
-        changes.add(Change.of(row, ca, out));
+        changes.add(Change.of(row, fleet, ca, out));
       } catch (IllegalArgumentException | IOException e) {
         problems.put(row.line(), String.valueOf(e.getMessage()));
       }

@@ -1,5 +1,7 @@
 package harrow.cli.ca;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import harrow.crypto.CertificateAuthority;
 import harrow.crypto.Credential;
 import harrow.crypto.CredentialFiles;
@@ -7,10 +9,12 @@ import harrow.crypto.DeviceKey;
 import harrow.crypto.Entropy;
 import harrow.crypto.Pass;
 import harrow.crypto.TextFiles;
+import harrow.node.fleet.FleetList;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -22,6 +26,7 @@ import java.util.Set;
  * @param earlier the latest credential that the name had, if that is known
  * @param stale whether the directory lacks the credential, or something that goes with it
  * @param hasKey whether the directory will have the device's secret key
+ * @param newList the list of the devices that it coordinates, if the directory lacks that
  */
 record Change(
     Path home,
@@ -32,11 +37,13 @@ record Change(
     boolean stale,
     boolean hasKey,
     DeviceSettings settings,
-    List<String> changedSettings) {
+    List<String> changedSettings,
+    Optional<byte[]> newList) {
 
   /** Signs what the row needs, in memory only. */
-  static Change of(RosterFile.Row row, CertificateAuthority ca, Path out) throws IOException {
+  static Change of(RosterFile.Row row, FleetPlan fleet, CertificateAuthority ca, Path out) throws IOException {
     String name = row.name();
+    List<String> grants = fleet.grantsOf(row);
     Path home = out.resolve(name);
     if (Files.exists(home) && !Files.isDirectory(home)) {
       throw new IOException(home + " is not a directory");
@@ -48,13 +55,13 @@ record Change(
     if (ca.isFree(name)) {
       Enrolment.requireVacant(home);
       newKey = Optional.of(DeviceKey.create(Entropy.system()));
-      credential = ca.sign(newKey.get().request(name), row.grants());
+      credential = ca.sign(newKey.get().request(name), grants);
     } else {
       earlier = held.filter(ca::isLatest).or(() -> ca.latestOf(name).filter(ca::isLatest));
       credential =
           earlier
-              .filter(it -> Set.copyOf(it.grants()).equals(Set.copyOf(row.grants())))
-              .orElseGet(() -> ca.signAgain(name, row.grants()));
+              .filter(it -> Set.copyOf(it.grants()).equals(Set.copyOf(grants)))
+              .orElseGet(() -> ca.signAgain(name, grants));
       Enrolment.requireOwn(home, credential);
     }
     boolean drafted = newKey.isPresent() || CredentialFiles.holdsDraftKey(home, credential);
@@ -64,7 +71,7 @@ record Change(
             && Files.exists(home.resolve(CredentialFiles.AUTHORITY))
             && (pass.isEmpty() || Files.exists(home.resolve(Pass.FILE)));
     DeviceSettings there = DeviceSettings.read(home.resolve(DeviceSettings.FILE));
-    DeviceSettings settings = DeviceSettings.of(row).over(there);
+    DeviceSettings settings = DeviceSettings.of(row, fleet).over(there);
     settings.requireGranted(credential, home.resolve(DeviceSettings.FILE));
     return new Change(
         home,
@@ -75,7 +82,17 @@ record Change(
         drafted || !whole,
         drafted || Files.exists(home.resolve(CredentialFiles.DEVICE_KEY)),
         settings,
-        settings.changesFrom(there));
+        settings.changesFrom(there),
+        unlessIn(home.resolve(DeviceSettings.FLEET_LIST), fleet.listOf(name)));
+  }
+
+  private static Optional<byte[]> unlessIn(Path file, Optional<FleetList> list) throws IOException {
+    Optional<byte[]> wanted = list.map(it -> it.text().getBytes(UTF_8));
+    boolean isThere =
+        wanted.isPresent()
+            && Files.exists(file)
+            && Arrays.equals(wanted.get(), Files.readAllBytes(file));
+    return isThere ? Optional.empty() : wanted;
   }
 
   String name() {
@@ -83,7 +100,7 @@ record Change(
   }
 
   boolean isNeeded() {
-    return stale || !changedSettings.isEmpty();
+    return stale || !changedSettings.isEmpty() || newList.isPresent();
   }
 
   boolean issuesAgain() {
@@ -110,6 +127,9 @@ record Change(
     if (!changedSettings.isEmpty() && !(stale && changedSettings.contains("credentials"))) {
       parts.add("new settings: " + String.join(", ", changedSettings));
     }
+    if (newList.isPresent()) {
+      parts.add("a new list of the devices that it coordinates");
+    }
     return String.join("; ", parts);
   }
 
@@ -124,6 +144,9 @@ record Change(
 
   /** The key gets its name last, so a new directory that has one is whole. */
   void finish(CertificateAuthority ca) throws IOException {
+    if (newList.isPresent()) {
+      TextFiles.writePublic(home.resolve(DeviceSettings.FLEET_LIST), newList.get());
+    }
     if (!changedSettings.isEmpty()) {
       settings.save(home.resolve(DeviceSettings.FILE));
     }

@@ -22,14 +22,23 @@ import java.util.Map;
 record DeviceSettings(ObjectNode table) {
   static final String FILE = "harrow.toml";
 
+  /** It lies beside the settings, where whoever may use the socket can read it. */
+  static final String FLEET_LIST = "fleet.json";
+
   private static final String CREDENTIALS = "credentials";
   private static final TomlMapper TOML = new TomlMapper();
 
-  static DeviceSettings of(RosterFile.Row row) {
+  static DeviceSettings of(RosterFile.Row row, FleetPlan fleet) {
     ObjectNode table = TOML.createObjectNode().put(CREDENTIALS, ".");
     row.join().ifPresent(groups -> groups.forEach(table.putArray("groups")::add));
     row.site().ifPresent(site -> table.put("site", site));
     row.peers().ifPresent(peers -> peers.forEach(table.putArray("peers")::add));
+    row.coordinators()
+        .ifPresent(names -> {
+          table.put("fleet", fleet.groupOf(row.name()).orElse(""));
+          names.forEach(table.putArray("coordinators")::add);
+          table.put("fleet_list", fleet.listOf(row.name()).isPresent() ? FLEET_LIST : "");
+        });
     return new DeviceSettings(table);
   }
 
@@ -65,6 +74,12 @@ record DeviceSettings(ObjectNode table) {
 
   /** A node does not start if it is to stay in a group that it is not granted. */
   void requireGranted(Credential credential, Path file) throws IOException {
+    String fleet = table.path("fleet").asText();
+    if (!fleet.isEmpty() && !credential.grants(fleet)) {
+      throw new IOException(
+          "the settings would have %s report in %s, which it is not granted: give the roster a column `coordinators`, or mend `fleet` in %s"
+              .formatted(credential.name(), fleet, file));
+    }
     for (String group : groups()) {
       if (!credential.grants(group)) {
         throw new IOException(

@@ -74,6 +74,11 @@ final class InstallCommand implements Callable<Integer> {
     copyCredentials(target, owner);
     PrintWriter say = spec.commandLine().getOut();
     say.println("installed the credentials of " + identity.name() + " in " + target);
+    Path list = source.resolve(DeviceSettings.FLEET_LIST);
+    if (Files.exists(list)) {
+      TextFiles.writePublic(
+          file.resolveSibling(DeviceSettings.FLEET_LIST), Files.readAllBytes(list));
+    }
     if (!settings.equals(earlier)) {
       if (Files.exists(file)) {
         // Comments are not carried over.

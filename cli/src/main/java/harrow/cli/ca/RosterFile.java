@@ -31,11 +31,12 @@ final class RosterFile {
       List<String> grants,
       Optional<List<String>> join,
       Optional<String> site,
-      Optional<List<String>> peers) {}
+      Optional<List<String>> peers,
+      Optional<List<String>> coordinators) {}
 
   private record Cells(int line, List<String> texts) {}
 
-  private static final List<String> COLUMNS = List.of("name", "groups", "join", "site", "peers");
+  private static final List<String> COLUMNS = List.of("name", "groups", "join", "site", "peers", "coordinators");
   private static final String SEPARATORS = ",;\t";
   private static final Pattern SPACES = Pattern.compile("[\\h\\v]+");
 
@@ -165,7 +166,9 @@ final class RosterFile {
         var _ = Addresses.parse(peer);
       }
     }
-    return new Row(cells.line(), name, grants, join, site, peers);
+    Optional<List<String>> coordinators = items(cells, "coordinators");
+    coordinators.orElse(List.of()).forEach(Names::checkNode);
+    return new Row(cells.line(), name, grants, join, site, peers, coordinators);
   }
 
   /** Two names that differ only in case would share a directory on a USB stick. */

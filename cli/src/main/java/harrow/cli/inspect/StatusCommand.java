@@ -1,8 +1,8 @@
 package harrow.cli.inspect;
 
-import harrow.cli.front.Ink;
 import harrow.cli.front.Json;
 import harrow.cli.front.NodeOption;
+import harrow.cli.front.Screen;
 import harrow.client.Client;
 import harrow.client.Status;
 import java.io.IOException;
@@ -33,11 +33,6 @@ public final class StatusCommand implements Callable<Integer> {
   /** Others put a node out that is silent for about so long. */
   private static final Duration STALE = Duration.ofSeconds(2);
 
-  private static final String CLEAR = "\033[2J";
-  private static final String HOME = "\033[H";
-  private static final String ERASE_LINE = "\033[K";
-  private static final String ERASE_BELOW = "\033[J";
-
   @Option(names = "--watch", description = "Keep it up to date until Ctrl-C.")
   private boolean watch;
 
@@ -67,14 +62,10 @@ public final class StatusCommand implements Callable<Integer> {
   }
 
   private void watch(Client client) throws InterruptedException {
-    String shown = "";
+    Screen screen = new Screen(json);
     Future<Status> asked = client.status();
     while (!System.out.checkError()) {
-      String page = pageOf(asked);
-      if (!page.equals(shown)) {
-        show(page, shown.isEmpty());
-        shown = page;
-      }
+      screen.show(pageOf(asked));
       Thread.sleep(REFRESH);
       asked = asked.isDone() ? client.status() : asked;
     }
@@ -92,16 +83,6 @@ public final class StatusCommand implements Callable<Integer> {
 
   private String trouble(String what) {
     return json ? "{\"error\":\"the node " + what + "\"}" : "The node " + what + ".";
-  }
-
-  private void show(String page, boolean first) {
-    if (Ink.writesToTerminal() && !json) {
-      // Writing over the last page neither flickers nor fills the scrollback.
-      String lines = (page + "\n").replace("\n", ERASE_LINE + "\n");
-      System.out.print((first ? CLEAR : "") + HOME + lines + ERASE_BELOW);
-    } else {
-      System.out.println(first || json ? page : "\n" + page);
-    }
   }
 
   private String render(Status status) {

@@ -1,6 +1,7 @@
 package harrow.cli.inspect;
 
 import harrow.cli.front.Ink;
+import harrow.cli.front.Table;
 import harrow.cli.front.KeptWords;
 import harrow.cli.front.Words;
 import harrow.client.Status;
@@ -121,7 +122,7 @@ record StatusPage(Status status, boolean all) {
               : "In no group. Join one with `harrow chat GROUP` or `harrow sub GROUP`.");
     }
     List<List<String>> rows = new ArrayList<>();
-    rows.add(heading("GROUP", "STATE", "KEY", "WHO CAN HEAR YOU"));
+    rows.add(Table.heading("GROUP", "STATE", "KEY", "WHO CAN HEAR YOU"));
     for (Status.Group group : status.groups()) {
       List<String> others =
           Words.names(group.members()).stream().filter(n -> !n.equals(status.node())).toList();
@@ -156,7 +157,7 @@ record StatusPage(Status status, boolean all) {
                     Words.count(group.heldSends(), "send") + " held: " + group.heldBecause())));
       }
     }
-    return align(rows);
+    return Table.align(rows);
   }
 
   private static String state(Status.Group group) {
@@ -175,7 +176,7 @@ record StatusPage(Status status, boolean all) {
     }
     List<List<String>> rows = new ArrayList<>();
     rows.add(List.of("", "", "", ""));
-    rows.add(heading("ON THIS DISK", "KEPT", "VALUES", ""));
+    rows.add(Table.heading("ON THIS DISK", "KEPT", "VALUES", ""));
     for (Status.Disk disk : status.stores()) {
       String warning =
           !disk.failure().isEmpty()
@@ -188,7 +189,7 @@ record StatusPage(Status status, boolean all) {
               KeptWords.size(disk.valueBytes()),
               warning));
     }
-    return align(rows);
+    return Table.align(rows);
   }
 
   private List<String> peers() {
@@ -196,7 +197,7 @@ record StatusPage(Status status, boolean all) {
       return List.of("No peers known. Give the node one with --peer IP:PORT.");
     }
     List<List<String>> rows = new ArrayList<>();
-    rows.add(heading("PEER", "SITE", "ADDRESS", "ROUND TRIP", "PACKETS", "LINK", "A DAY", "WAY"));
+    rows.add(Table.heading("PEER", "SITE", "ADDRESS", "ROUND TRIP", "PACKETS", "LINK", "A DAY", "WAY"));
     status.peers().stream()
         .sorted(
             Comparator.comparing((Status.Peer peer) -> peer.reach().equals("idle"))
@@ -204,7 +205,7 @@ record StatusPage(Status status, boolean all) {
                 .thenComparing(Status.Peer::name))
         .limit(all ? Long.MAX_VALUE : MOST_PEERS)
         .forEach(peer -> rows.add(row(peer)));
-    List<String> lines = new ArrayList<>(align(rows));
+    List<String> lines = new ArrayList<>(Table.align(rows));
     int hidden = status.peers().size() - (rows.size() - 1);
     if (hidden > 0) {
       lines.add(Ink.FAINT.on("and " + hidden + " more: see --all"));
@@ -261,30 +262,8 @@ record StatusPage(Status status, boolean all) {
     return text.isEmpty() ? "-" : Words.plain(text);
   }
 
-  private static List<String> heading(String... titles) {
-    return List.of(titles).stream().map(Ink.FAINT::on).toList();
-  }
-
   private static List<String> note(String text) {
     return List.of("", "", "", text);
-  }
-
-  private static List<String> align(List<List<String>> rows) {
-    int[] widths = new int[rows.getFirst().size()];
-    for (List<String> row : rows) {
-      for (int i = 0; i < widths.length; i++) {
-        widths[i] = Math.max(widths[i], Ink.width(row.get(i)));
-      }
-    }
-    List<String> lines = new ArrayList<>();
-    for (List<String> row : rows) {
-      StringBuilder line = new StringBuilder();
-      for (int i = 0; i < widths.length; i++) {
-        line.append(row.get(i)).repeat(' ', widths[i] - Ink.width(row.get(i)) + 2);
-      }
-      lines.add(line.toString().stripTrailing());
-    }
-    return lines;
   }
 
   private static String heldBackBy(Status.Bottleneck by) {

@@ -56,6 +56,7 @@ public final class Switchboard {
   private long lastSessionId;
   private @Nullable StoreDesk store;
   private ToLongFunction<String> keepChatS = _ -> 0;
+  private Consumer<String> joins = _ -> {};
   private Reloader reloader = (_, failed) -> failed.accept("this node has no credential on disk");
 
   /** Seats are looked at only when something has changed for them, not on every cycle. */
@@ -88,6 +89,11 @@ public final class Switchboard {
 
   public void reloadWith(Reloader source) {
     reloader = source;
+  }
+
+  /** Tells the listener of each group that a client has joined. It may not call back. */
+  public void whenJoined(Consumer<String> listener) {
+    joins = listener;
   }
 
   /** Takes the operator's wish for each group, which clients learn from the status. */
@@ -171,6 +177,10 @@ public final class Switchboard {
     var _ = shutdown.advance(nowUs);
   }
 
+  public boolean isStopping() {
+    return shutdown.hasBegun();
+  }
+
   /** Whether every group has said {@code left}, and every request has had its answer. */
   public boolean hasStopped() {
     return shutdown.isOver();
@@ -204,6 +214,9 @@ public final class Switchboard {
       session.wantKept(group, request.kept() && seat.holds(session));
       if (store != null && request.kept() && seat.holds(session)) {
         store.onConsumer(session, request);
+      }
+      if (seat.holds(session)) {
+        joins.accept(group);
       }
     }
     tendSoon();
@@ -278,7 +291,8 @@ public final class Switchboard {
     return sessions.stream().filter(session -> session.hearsKept(group)).toList();
   }
 
-  boolean isWantedBesides(Session session, String group) {
+  /** Whether the node would stay in the group without that client. */
+  public boolean isWantedBesides(Session session, String group) {
     return seats.get(group) instanceof Seat seat && seat.isWantedBesides(session);
   }
 

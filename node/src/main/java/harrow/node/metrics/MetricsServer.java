@@ -60,13 +60,19 @@ public final class MetricsServer {
   private MetricsServer() {}
 
   public static Closeable start(Address address, Supplier<Reading> node) throws IOException {
+    return serve(address, () -> metrics(node.get()));
+  }
+
+  /** Serves any other metrics within the same bounds. */
+  public static Closeable serve(Address address, Supplier<List<MetricSnapshot>> source)
+      throws IOException {
     // The JDK's server takes its bounds from nowhere else. Without them, whoever can reach the port
     // can use up the node's descriptors.
     System.setProperty("jdk.httpserver.maxConnections", MOST_CONNECTIONS);
     System.setProperty("sun.net.httpserver.maxReqTime", PATIENCE_S);
     System.setProperty("sun.net.httpserver.maxRspTime", PATIENCE_S);
     PrometheusRegistry registry = new PrometheusRegistry();
-    registry.register((MultiCollector) () -> new MetricSnapshots(metrics(node.get())));
+    registry.register((MultiCollector) () -> new MetricSnapshots(source.get()));
     // A server that fails to bind keeps descriptors and a thread, and this is tried again and
     // again.
     try (ServerSocketChannel trial = ServerSocketChannel.open()) {

@@ -1,5 +1,7 @@
 package harrow.node.settings;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -55,7 +57,11 @@ public final class ConfigFile {
             flag("relay"),
             flag("metered"),
             flag("show_grants"),
-            list("keep_chat"));
+            list("keep_chat"),
+            new FleetOptions(
+                requireNonNullElse(text("fleet"), ""),
+                list("coordinators"),
+                "".equals(text("fleet_list")) ? null : file(table.path("fleet_list").textValue())));
     for (var entry : table.properties()) {
       if (!known.contains(entry.getKey())) {
         throw problem(entry.getKey(), "is not a setting; they are " + String.join(", ", known));
@@ -65,7 +71,10 @@ public final class ConfigFile {
   }
 
   private @Nullable Path path(String key) throws IOException {
-    String text = text(key);
+    return file(text(key));
+  }
+
+  private @Nullable Path file(@Nullable String text) {
     return text == null ? null : file.resolveSibling(text);
   }
 

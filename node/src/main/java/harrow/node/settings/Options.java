@@ -21,7 +21,8 @@ public record Options(
     boolean relay,
     boolean metered,
     boolean showGrants,
-    List<String> keepChat) {
+    List<String> keepChat,
+    FleetOptions fleet) {
 
   /** The settings other than the groups in which those differ, by their names in the file. */
   public List<String> differencesFrom(Options other) {
@@ -39,6 +40,9 @@ public record Options(
     note(names, "metered", metered, other.metered);
     note(names, "show_grants", showGrants, other.showGrants);
     note(names, "keep_chat", keepChat, other.keepChat);
+    note(names, "fleet", fleet.group(), other.fleet.group());
+    note(names, "coordinators", fleet.coordinators(), other.fleet.coordinators());
+    note(names, "fleet_list", fleet.list(), other.fleet.list());
     return names;
   }
 
@@ -65,6 +69,7 @@ public record Options(
         relay || other.relay,
         metered || other.metered,
         showGrants || other.showGrants,
-        !keepChat.isEmpty() ? keepChat : other.keepChat);
+        !keepChat.isEmpty() ? keepChat : other.keepChat,
+        fleet.or(other.fleet));
   }
 }

@@ -58,6 +58,7 @@ public record Settings(
     boolean metered,
     boolean showGrants,
     KeptChats keptChats,
+    FleetOptions fleet,
     List<Trouble> troubles) {
   /** A rate as tc writes it. */
   private static final Pattern RATE =
@@ -123,6 +124,7 @@ public record Settings(
         options.metered(),
         options.showGrants(),
         KeptChats.parse(options.keepChat()),
+        options.fleet().checked(identity.credential(), options.relay()),
         List.copyOf(troubles));
   }
 
@@ -195,16 +197,18 @@ public record Settings(
   }
 
   private static Optional<String> metrics(@Nullable String text) {
-    if (text == null) {
-      return Optional.empty();
-    }
+    return Optional.ofNullable(text).map(address -> withPort(address, METRICS_PORT));
+  }
+
+  /** Checks an address to serve HTTP on, and gives it that port unless it has one. */
+  public static String withPort(String text, int port) {
     boolean hasPort = text.lastIndexOf(':') > text.lastIndexOf(']');
     // A port alone is refused as it stands, and would pass for a host with another after it.
-    String whole = hasPort || text.matches("[1-9][0-9]*") ? text : text + ":" + METRICS_PORT;
+    String whole = hasPort || text.matches("[1-9][0-9]*") ? text : text + ":" + port;
     if (!Addresses.isName(whole)) {
       var _ = Addresses.parse(whole);
     }
-    return Optional.of(whole);
+    return whole;
   }
 
   /** One file may serve every machine, though some of their kernels have no IPv6. */

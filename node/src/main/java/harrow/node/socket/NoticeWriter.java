@@ -269,6 +269,7 @@ public final class NoticeWriter {
       json.writeEndObject();
     }
     json.writeEndArray();
+    json.writeStringField("fleet_list", self.fleetList());
     strings("twins", status.twins());
     strings("overruled", status.overruled());
     strings("revoked", status.revoked());

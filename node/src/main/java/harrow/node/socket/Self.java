@@ -9,6 +9,7 @@ import java.util.function.Supplier;
  * What a node tells its clients about itself. The authority is a fingerprint.
  *
  * @param startedMs the machine's uptime when the node's clock began
+ * @param fleetList the path of the list of the devices that it coordinates, or empty
  */
 public record Self(
     String name,
@@ -16,9 +17,10 @@ public record Self(
     String authority,
     Supplier<List<String>> grants,
     long startedMs,
-    Supplier<List<Trouble>> troubles) {
+    Supplier<List<Trouble>> troubles,
+    String fleetList) {
   public Self(String name, Address listen, String authority, List<String> grants) {
-    this(name, listen, authority, () -> grants, 0, List::of);
+    this(name, listen, authority, () -> grants, 0, List::of, "");
   }
 
   /** Whether this is the program that was compiled ahead of time, or the JVM. */

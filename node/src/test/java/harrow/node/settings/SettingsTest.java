@@ -52,7 +52,8 @@ class SettingsTest {
             false,
             false,
             false,
-            List.of());
+            List.of(),
+            FleetOptions.NONE);
 
     assertThatThrownBy(() -> Settings.check(options)).hasMessageContaining("not an address");
   }
@@ -94,7 +95,8 @@ class SettingsTest {
             false,
             false,
             false,
-            List.of()));
+            List.of(),
+            FleetOptions.NONE));
   }
 
   @Test

@@ -1,0 +1,145 @@
+package harrow.cli.fleet;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import harrow.client.Event;
+import harrow.client.Member;
+import harrow.client.StoreEvent;
+import harrow.client.Value;
+import harrow.node.fleet.Board;
+import harrow.node.fleet.Report;
+import harrow.protocol.store.Stamp;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** What a command has seen of one fleet group. Its {@link Lookout}'s lock guards it. */
+final class Outpost {
+  /** An exchange by satellite pauses for up to a second and two round trips. */
+  private static final long QUIET_MS = 3000;
+
+  final String group;
+  final Board board = new Board();
+
+  private final Set<String> listed;
+
+  /** The incarnation of each member of the view, by its name. */
+  private Map<String, String> members = Map.of();
+
+  private final Map<String, Long> lastSeenMs = new HashMap<>();
+  private boolean hasView;
+  private boolean hasSnapshot;
+  private boolean caughtUp;
+
+  /** The node says when it has caught up with its first view, and not with those who came later. */
+  private boolean hasLatecomers;
+
+  private long newsMs;
+  private String failure = "";
+
+  /** Takes the devices that should be there, other than the one that is looking. */
+  Outpost(String group, Set<String> listed) {
+    this.group = group;
+    this.listed = listed;
+  }
+
+  void onView(long nowMs, Event.View view) {
+    Map<String, String> next =
+        view.members().stream()
+            .collect(Collectors.toMap(Member::name, Member::incarnation, (_, later) -> later));
+    hasLatecomers |= hasView && !members.entrySet().containsAll(next.entrySet());
+    members.keySet().forEach(name -> lastSeenMs.put(name, nowMs));
+    members = next;
+    hasView = true;
+    newsMs = nowMs;
+  }
+
+  void onLeft(long nowMs, String reason) {
+    members.keySet().forEach(name -> lastSeenMs.put(name, nowMs));
+    members = Map.of();
+    hasView = hasSnapshot = caughtUp = hasLatecomers = false;
+    failure = reason;
+  }
+
+  void onStore(long nowMs, StoreEvent event) {
+    switch (event) {
+      case StoreEvent.SnapshotBegin _ -> {
+        board.clear();
+        failure = "";
+      }
+      case StoreEvent.Changed(Value value) -> take(nowMs, value);
+      case StoreEvent.Conflict conflict -> take(nowMs, conflict.loser());
+      case StoreEvent.Live live -> take(nowMs, live.value());
+      case StoreEvent.Dropped dropped -> board.drop(dropped.key());
+      case StoreEvent.SnapshotEnd _ -> hasSnapshot = true;
+      case StoreEvent.CaughtUp _ -> {
+        caughtUp = true;
+        failure = "";
+      }
+      case StoreEvent.Failed failed -> {
+        hasSnapshot = true;
+        failure = failed.reason();
+      }
+    }
+  }
+
+  private void take(long nowMs, Value value) {
+    newsMs = nowMs;
+    String text = value.cleared() ? "" : new String(value.payload().bytes(), UTF_8);
+    board.take(
+        new Board.Post(
+            value.key(), value.author(), value.stamp().text(), text, nowMs - ageMs(value)));
+  }
+
+  /**
+   * Nodes count the time for which they have held it, whatever their clocks say. That leaves out
+   * the time for which a holder was switched off, so after a reboot its stamp is asked too.
+   */
+  private static long ageMs(Value value) {
+    long heldMs = value.expiresIn().map(left -> Report.LIFETIME.minus(left).toMillis()).orElse(0L);
+    long stampedMs = System.currentTimeMillis() - Stamp.parse(value.stamp().text()).timeUs() / 1000;
+    boolean isCounted = value.freshFor().filter(Duration::isPositive).isPresent();
+    return Math.max(0, isCounted ? heldMs : Math.max(heldMs, stampedMs));
+  }
+
+  /** Whether all that this node's own disk holds has been read. */
+  boolean isRead() {
+    return hasSnapshot;
+  }
+
+  /** Whether it has met the site, and has what those whom it met hold. */
+  boolean isSettled(long nowMs) {
+    boolean hasMet = listed.isEmpty() || listed.stream().anyMatch(members::containsKey);
+    return hasMet && !isFetching(nowMs);
+  }
+
+  boolean isFetching(long nowMs) {
+    return failure.isEmpty() && (!caughtUp || (hasLatecomers && nowMs - newsMs < QUIET_MS));
+  }
+
+  /** Whether a device is there, and is exchanging with this node. */
+  boolean isReceiving(long nowMs) {
+    return members.size() > 1 && isFetching(nowMs);
+  }
+
+  Optional<String> incarnationOf(String device) {
+    return Optional.ofNullable(members.get(device));
+  }
+
+  Optional<Long> lastSeenMs(String device) {
+    return Optional.ofNullable(lastSeenMs.get(device));
+  }
+
+  /** Why this node's copy may be stale, or else nothing. */
+  String failure() {
+    return failure;
+  }
+
+  void fail(String reason) {
+    failure = reason;
+    hasSnapshot = true;
+  }
+}

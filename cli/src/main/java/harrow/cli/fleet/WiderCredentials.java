@@ -1,0 +1,49 @@
+package harrow.cli.fleet;
+
+import harrow.cli.front.Words;
+import harrow.crypto.Credential;
+import harrow.crypto.CredentialFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Finds the credentials that {@code assign} is to carry. Each device checks its own. */
+final class WiderCredentials {
+  private WiderCredentials() {}
+
+  /** Each path is a credential, a device's directory, or a directory of those. */
+  static Map<String, Credential> find(List<Path> paths, List<String> devices) throws IOException {
+    Map<String, Credential> found = new HashMap<>();
+    for (Path path : paths) {
+      List<Path> files = filesAt(path, devices);
+      if (files.isEmpty()) {
+        throw new IOException(path + " has no credential of " + Words.list(devices));
+      }
+      for (Path file : files) {
+        Credential credential = CredentialFiles.loadUnchecked(file);
+        if (!devices.contains(credential.name())) {
+          throw new IOException(
+              file + " is the credential of " + credential.name() + ", which you have not named");
+        }
+        found.put(credential.name(), credential);
+      }
+    }
+    return found;
+  }
+
+  private static List<Path> filesAt(Path path, List<String> devices) {
+    Path inside = path.resolve(CredentialFiles.CREDENTIAL);
+    if (!Files.isDirectory(path)) {
+      return List.of(path);
+    } else if (Files.isRegularFile(inside)) {
+      return List.of(inside);
+    }
+    return devices.stream()
+        .map(name -> path.resolve(name).resolve(CredentialFiles.CREDENTIAL))
+        .filter(Files::exists)
+        .toList();
+  }
+}

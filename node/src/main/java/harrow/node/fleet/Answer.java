@@ -1,0 +1,44 @@
+package harrow.node.fleet;
+
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.Optional;
+
+/**
+ * What a device has made of the instruction with that stamp.
+ *
+ * @param reason empty if it is done
+ */
+public record Answer(String stamp, Result result, String reason) {
+  public enum Result {
+    /** It is in force, and on the device's disk. */
+    DONE,
+    /** A later instruction on that group stands. */
+    OVERTAKEN,
+    /** The device goes on trying, and answers again if it succeeds. */
+    REFUSED;
+
+    public String word() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  static String keyFor(Instruction asked) {
+    return Board.key(Board.ANSWER, asked.device(), asked.group(), asked.coordinator());
+  }
+
+  String text() {
+    var json = Documents.create().put("stamp", stamp).put("result", result.word());
+    return (reason.isEmpty() ? json : json.put("reason", reason)).toString();
+  }
+
+  static Optional<Answer> parse(String text) {
+    return Documents.parse(text)
+        .flatMap(json ->
+            Arrays.stream(Result.values())
+                .filter(each -> each.word().equals(json.path("result").asText()))
+                .findAny()
+                .map(it ->
+                    new Answer(json.path("stamp").asText(), it, json.path("reason").asText())));
+  }
+}

@@ -1,0 +1,119 @@
+package harrow.node.fleet;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * The reports, instructions and answers among a fleet group's values. Each key names the one device
+ * that may write it, and a value that any other has signed is ignored. Keys have a {@code +}, which
+ * no MQTT topic can have, so a bridge's clients cannot write them in its node's name.
+ */
+public final class Board {
+  /**
+   * A value.
+   *
+   * @param author as its signature has proved
+   * @param text empty if the key was cleared
+   * @param madeMs when it was put, on the reader's clock
+   */
+  public record Post(String key, String author, String stamp, String text, long madeMs) {}
+
+  static final String REPORT = "report";
+  static final String INSTRUCTION = "instruction";
+  static final String ANSWER = "answer";
+
+  /** Four times what a coordinator needs to give 64 devices a credential and 40 groups each. */
+  private static final int MAX_CHARS_OF_AUTHOR = 2 << 20;
+
+  private final NavigableMap<String, Post> posts = new TreeMap<>();
+  private final Map<String, Integer> charsByAuthor = new HashMap<>();
+
+  static String key(String... parts) {
+    return String.join("+", parts);
+  }
+
+  static List<String> partsOf(String key) {
+    return List.of(key.split("\\+", -1));
+  }
+
+  /** Keeps it if it is its key's latest, by that key's writer, and within its author's bound. */
+  public void take(Post post) {
+    Post earlier = posts.get(post.key);
+    int chars = charsByAuthor.getOrDefault(post.author, 0) + charsOf(post);
+    chars -= earlier == null ? 0 : charsOf(earlier);
+    if (writerOf(post.key).equals(post.author)
+        && (earlier == null || post.stamp.compareTo(earlier.stamp) >= 0)
+        && chars <= MAX_CHARS_OF_AUTHOR) {
+      posts.put(post.key, post);
+      charsByAuthor.put(post.author, chars);
+    }
+  }
+
+  /** Forgets all that a revocation has voided. Only one device writes a key, so no other is left. */
+  public void drop(String key) {
+    if (posts.remove(key) instanceof Post gone) {
+      charsByAuthor.merge(gone.author, -charsOf(gone), Integer::sum);
+    }
+  }
+
+  public void clear() {
+    posts.clear();
+    charsByAuthor.clear();
+  }
+
+  Optional<Post> at(String key) {
+    return Optional.ofNullable(posts.get(key));
+  }
+
+  public Optional<Post> reportOf(String device) {
+    return at(Report.keyOf(device));
+  }
+
+  public Stream<Post> reports() {
+    return under(key(REPORT, ""));
+  }
+
+  public Stream<Instruction.Given> instructions() {
+    return given(under(key(INSTRUCTION, "")));
+  }
+
+  public Stream<Instruction.Given> instructionsFor(String device) {
+    return given(under(key(INSTRUCTION, device, "")));
+  }
+
+  /** What its device has said of that very instruction, and not of one that it replaced. */
+  public Optional<Answer> answerTo(Instruction.Given given) {
+    return at(Answer.keyFor(given.instruction()))
+        .flatMap(post -> Answer.parse(post.text))
+        .filter(answer -> answer.stamp().equals(given.stamp()));
+  }
+
+  private Stream<Post> under(String prefix) {
+    return posts.subMap(prefix, prefix + Character.MAX_VALUE).values().stream();
+  }
+
+  private static Stream<Instruction.Given> given(Stream<Post> found) {
+    return found.flatMap(post ->
+        Instruction.parse(post.key, post.text).stream()
+            .map(it -> new Instruction.Given(it, post.stamp, post.madeMs)));
+  }
+
+  private static int charsOf(Post post) {
+    return post.key.length() + post.stamp.length() + post.text.length();
+  }
+
+  private static String writerOf(String key) {
+    List<String> parts = partsOf(key);
+    return switch (parts.getFirst()) {
+      case REPORT -> parts.size() == 2 ? parts.get(1) : "";
+      case ANSWER -> parts.size() == 4 ? parts.get(1) : "";
+      case INSTRUCTION -> parts.size() == 4 ? parts.get(3) : "";
+      default -> "";
+    };
+  }
+}

@@ -1,0 +1,256 @@
+package harrow.node.fleet;
+
+import static harrow.protocol.station.Agenda.NEVER;
+import static harrow.protocol.station.Agenda.SECOND;
+
+import harrow.crypto.Credential;
+import harrow.node.clients.Request;
+import harrow.node.fleet.Answer.Result;
+import harrow.node.fleet.Instruction.Given;
+import harrow.protocol.store.Draft;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Does what this device's coordinators ask, saves that, and only then answers. Each turn works it
+ * all out afresh from the board, so a kill at any step leaves the next run just the rest to do.
+ */
+final class Obedience {
+  /** So that a stolen neighbour cannot have this device fill its store with refusals. */
+  private static final int MOST_STRANGERS_ANSWERED = 16;
+
+  /** A join waits this long for the node's earlier leave of that group, which takes 5 s (V10). */
+  private static final long PATIENCE_US = 10 * SECOND;
+
+  private static final long RETRY_US = SECOND;
+
+  private final Host host;
+  private final List<String> coordinators;
+
+  /** Why each instruction that is not in force is not, by its key. */
+  private final Map<String, String> obstacles = new HashMap<>();
+
+  private Assignments inForce;
+  private Assignments saved;
+  private List<String> named = List.of();
+  private boolean saving;
+  private String unsaved = "";
+  private long saveUs = Long.MIN_VALUE;
+  private long hinderedSinceUs = NEVER;
+  private boolean hindered;
+
+  Obedience(Host host, List<String> coordinators, Assignments found) {
+    this.host = host;
+    this.coordinators = coordinators;
+    inForce = saved = found;
+  }
+
+  /** Takes the credential that an earlier run was sent, unless a later one has been installed. */
+  void start(long nowUs) {
+    inForce
+        .credential()
+        .filter(it -> it.widens(host.identity().latest()))
+        .ifPresent(it -> host.widen(nowUs, it));
+  }
+
+  /** Takes the groups that the settings now name, and returns those to stay in. */
+  List<String> groupsGiven(List<String> settings) {
+    named = settings;
+    inForce = inForce.under(named);
+    return staying();
+  }
+
+  private List<String> staying() {
+    return inForce.over(named).stream()
+        .filter(group -> named.contains(group) || isGranted(group))
+        .toList();
+  }
+
+  /** Obeys what is new, and returns whether that has changed anything. */
+  boolean obey(long nowUs, Visit visit) {
+    Assignments before = inForce;
+    obstacles.clear();
+    hindered = false;
+    // A credential has no group, so it comes first. Then come the joins, so no device is stranded.
+    List<Given> all = fromCoordinators(visit).toList();
+    all.stream()
+        .filter(given -> given.instruction().group().isEmpty() || isLatest(given, all))
+        .sorted(
+            Comparator.comparing((Given it) -> !it.instruction().group().isEmpty())
+                .thenComparing(it -> it.instruction().wish() instanceof Instruction.Leave))
+        .forEach(given -> attempt(nowUs, visit, given));
+    hinderedSinceUs = hindered ? Math.min(hinderedSinceUs, nowUs) : NEVER;
+    return !inForce.equals(before);
+  }
+
+  private Stream<Given> fromCoordinators(Visit visit) {
+    return visit.board.instructionsFor(host.identity().name()).filter(this::isFromCoordinator);
+  }
+
+  private boolean isFromCoordinator(Given given) {
+    return coordinators.contains(given.instruction().coordinator());
+  }
+
+  private static boolean isLatest(Given given, List<Given> all) {
+    return overtakerAmong(all, given).isEmpty();
+  }
+
+  private static Optional<Given> overtakerAmong(List<Given> all, Given given) {
+    return all.stream()
+        .filter(other -> other.instruction().group().equals(given.instruction().group()))
+        .max(Comparator.comparing(Given::stamp))
+        .filter(latest -> latest.stamp().compareTo(given.stamp()) > 0);
+  }
+
+  private void attempt(long nowUs, Visit visit, Given given) {
+    Instruction instruction = given.instruction();
+    String group = instruction.group();
+    if (inForce.byGroup().get(group) instanceof Assignments.Entry entry
+        && entry.stamp().compareTo(given.stamp()) >= 0) {
+      return;
+    }
+    try {
+      if (group.startsWith(FleetList.PREFIX)) {
+        throw new IllegalArgumentException("only its settings choose its fleet group");
+      }
+      switch (instruction.wish()) {
+        case Instruction.Widen(String credential) -> widen(nowUs, credential);
+        case Instruction.Join _ -> {
+          requireGranted(group, "it is not granted ");
+          join(nowUs, group);
+          note(given, true);
+        }
+        case Instruction.Leave(List<String> instead) -> {
+          instead.forEach(other -> requireGranted(other, "it stays until it is granted "));
+          if (isGranted(group)) {
+            visit.ask(nowUs, new Request.Resign(group, null));
+          }
+          note(given, false);
+        }
+      }
+    } catch (IllegalArgumentException refusal) {
+      obstacles.put(instruction.key(), String.valueOf(refusal.getMessage()));
+    }
+  }
+
+  private void widen(long nowUs, String base64) {
+    Credential offered =
+        Assignments.check(base64, host.identity().authority())
+            .orElseThrow(() ->
+                new IllegalArgumentException("that credential is damaged, or another authority's"));
+    Credential held = host.identity().latest();
+    if (!held.hasKeysOf(offered) || !held.grantsAllOf(offered)) {
+      host.widen(nowUs, offered);
+      inForce = inForce.with(offered);
+    }
+  }
+
+  private void join(long nowUs, String group) {
+    try {
+      host.switchboard().stayIn(nowUs, group);
+    } catch (IllegalArgumentException notNow) {
+      hindered = true;
+      throw notNow;
+    }
+  }
+
+  private void note(Given given, boolean joins) {
+    Instruction it = given.instruction();
+    boolean isNamed = named.contains(it.group());
+    inForce =
+        inForce.with(
+            it.group(),
+            new Assignments.Entry(joins, given.stamp(), it.coordinator(), isNamed, false));
+    host.log(
+        "assigned %s=%s by=%s".formatted(joins ? "join" : "leave", it.group(), it.coordinator()));
+  }
+
+  private void requireGranted(String group, String otherwise) {
+    if (!isGranted(group)) {
+      throw new IllegalArgumentException(otherwise + group);
+    }
+  }
+
+  private boolean isGranted(String group) {
+    return host.identity().latest().grants(group);
+  }
+
+  /** Has what is in force saved, and returns when to be called again. */
+  long save(long nowUs) {
+    if (!saving && !inForce.equals(saved) && nowUs >= saveUs) {
+      Assignments next = inForce;
+      saving = true;
+      host.save(
+          next,
+          failure -> {
+            saving = false;
+            unsaved = failure;
+            if (failure.isEmpty()) {
+              saved = next;
+              host.noteNamed(staying());
+            } else {
+              saveUs = nowUs + PATIENCE_US;
+            }
+            host.wake();
+          });
+    }
+    long retryUs = hindered ? nowUs + RETRY_US : NEVER;
+    return saveUs > nowUs ? Math.min(saveUs, retryUs) : retryUs;
+  }
+
+  /** Puts each answer that the board lacks, or has otherwise. It must follow {@link #obey}. */
+  void answer(long nowUs, Visit visit) {
+    if ((!inForce.equals(saved) && unsaved.isEmpty())
+        || (hindered && nowUs - hinderedSinceUs < PATIENCE_US)) {
+      return;
+    }
+    List<Given> own = fromCoordinators(visit).toList();
+    Stream<Given> strangers =
+        visit
+            .board
+            .instructionsFor(host.identity().name())
+            .filter(given -> !isFromCoordinator(given))
+            .limit(MOST_STRANGERS_ANSWERED);
+    for (Given given : Stream.concat(own.stream(), strangers).toList()) {
+      Answer answer = answerTo(given, own);
+      if (!visit.board.answerTo(given).equals(Optional.of(answer))) {
+        visit.put(nowUs, Answer.keyFor(given.instruction()), answer.text(), Draft.FOR_EVER);
+      }
+    }
+  }
+
+  private Answer answerTo(Given given, List<Given> own) {
+    Instruction it = given.instruction();
+    String stamp = given.stamp();
+    if (!isFromCoordinator(given)) {
+      return new Answer(
+          stamp, Result.REFUSED, "its settings do not name " + it.coordinator() + " as a coordinator");
+    } else if (obstacles.get(it.key()) instanceof String obstacle) {
+      return new Answer(stamp, Result.REFUSED, obstacle);
+    } else if (!it.group().isEmpty() && overtaker(given, own).orElse(null) instanceof String who) {
+      return new Answer(stamp, Result.OVERTAKEN, "it has a later instruction from " + who);
+    }
+    boolean isSaved =
+        it.group().isEmpty()
+            ? saved.credential().equals(inForce.credential())
+            : saved.byGroup().get(it.group()) instanceof Assignments.Entry entry
+                && entry.stamp().equals(stamp);
+    return isSaved
+        ? new Answer(stamp, Result.DONE, "")
+        : new Answer(stamp, Result.REFUSED, "it has obeyed, but a restart may undo that: " + unsaved);
+  }
+
+  /** The store may lack an instruction that this device has obeyed, as after a revocation. */
+  private Optional<String> overtaker(Given given, List<Given> own) {
+    return overtakerAmong(own, given)
+        .map(later -> later.instruction().coordinator())
+        .or(() ->
+            Optional.ofNullable(inForce.byGroup().get(given.instruction().group()))
+                .filter(entry -> entry.stamp().compareTo(given.stamp()) > 0)
+                .map(Assignments.Entry::coordinator));
+  }
+}

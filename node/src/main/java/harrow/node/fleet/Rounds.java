@@ -1,0 +1,151 @@
+package harrow.node.fleet;
+
+import static harrow.protocol.station.Agenda.NEVER;
+import static harrow.protocol.station.Agenda.SECOND;
+import static harrow.protocol.station.Promised.HEAL_US;
+
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * A coordinator's visits to the fleet groups. To stay in one would cost its site a link that beats
+ * all day. So the node only calls to fetch the reports, and stays while an instruction of its own
+ * has no answer.
+ */
+final class Rounds {
+  /** A metered site of four may pay 0.5 MB a day for these visits. See journal/fleet.md. */
+  static final long PERIOD_US = 3600 * SECOND;
+
+  /** A site that was not found is tried again after this, and then after twice as long. */
+  private static final long FIRST_BACK_OFF_US = 30 * SECOND;
+
+  /** An exchange by satellite pauses for up to a second and two round trips. */
+  private static final long QUIET_US = 3 * SECOND;
+
+  /** So that a start does not fill the coordinator's uplink. */
+  private static final int AT_ONCE = 16;
+
+  private static final long LOOK_US = SECOND;
+
+  private static final class Call {
+    final Visit visit;
+
+    /** When there was last a reason to stay. */
+    long neededUs;
+
+    boolean isNeeded;
+
+    Call(Visit visit, long nowUs) {
+      this.visit = visit;
+      neededUs = nowUs;
+    }
+  }
+
+  private final Host host;
+  private final String me;
+
+  /** For each listed group, how long the node will wait if it next finds nobody there. */
+  private final Map<String, Long> backOffUs = new HashMap<>();
+
+  /** When each listed group that is not being visited is due. */
+  private final Map<String, Long> dueUs = new LinkedHashMap<>();
+
+  private final Map<String, Call> calls = new HashMap<>();
+  private final Set<String> joined = new LinkedHashSet<>();
+  private long lookUs = Long.MIN_VALUE;
+
+  Rounds(Host host, List<String> groups) {
+    this.host = host;
+    me = host.identity().name();
+    groups.forEach(group -> backOffUs.put(group, FIRST_BACK_OFF_US));
+    groups.forEach(group -> dueUs.put(group, Long.MIN_VALUE));
+  }
+
+  /** A client has joined it, and may leave an instruction there. */
+  void onJoin(String group) {
+    if (group.startsWith(FleetList.PREFIX) && !calls.containsKey(group) && joined.add(group)) {
+      host.wake();
+    }
+  }
+
+  /** Returns when to be called again. */
+  long advance(long nowUs) {
+    for (String group : List.copyOf(joined)) {
+      begin(nowUs, group);
+    }
+    joined.clear();
+    if (nowUs >= lookUs) {
+      lookUs = nowUs + LOOK_US;
+      calls.values().forEach(call -> call.visit.advance(nowUs));
+      endFinished(nowUs);
+      beginDue(nowUs);
+    }
+    calls.values().forEach(call -> call.visit.advance(nowUs));
+    return calls.isEmpty()
+        ? Math.max(lookUs, dueUs.values().stream().reduce(NEVER, Math::min))
+        : lookUs;
+  }
+
+  private void beginDue(long nowUs) {
+    long room = AT_ONCE - calls.values().stream().filter(call -> !call.isNeeded).count();
+    dueUs.entrySet().stream()
+        .filter(each -> each.getValue() <= nowUs)
+        .limit(Math.max(0, room))
+        .map(Map.Entry::getKey)
+        .toList()
+        .forEach(group -> begin(nowUs, group));
+  }
+
+  private void begin(long nowUs, String group) {
+    dueUs.remove(group);
+    String own = Board.key("", me);
+    calls.computeIfAbsent(
+        group,
+        _ ->
+            new Call(
+                new Visit(host.switchboard(), me, group, key -> key.endsWith(own), host::wake),
+                nowUs));
+  }
+
+  private void endFinished(long nowUs) {
+    for (Iterator<Map.Entry<String, Call>> all = calls.entrySet().iterator(); all.hasNext(); ) {
+      Map.Entry<String, Call> each = all.next();
+      if (isFinished(nowUs, each.getValue())) {
+        end(nowUs, each.getKey(), each.getValue().visit);
+        all.remove();
+      }
+    }
+  }
+
+  private void end(long nowUs, String group, Visit visit) {
+    if (backOffUs.get(group) instanceof Long waitUs) {
+      boolean met = visit.hasCompany();
+      dueUs.put(group, nowUs + (met ? PERIOD_US : waitUs));
+      backOffUs.put(group, met ? FIRST_BACK_OFF_US : Math.min(2 * waitUs, PERIOD_US));
+    }
+    visit.close(nowUs);
+  }
+
+  private boolean isFinished(long nowUs, Call call) {
+    Visit visit = call.visit;
+    call.isNeeded = visit.isShared() || awaitsAnswer(visit.board);
+    call.neededUs = call.isNeeded ? nowUs : call.neededUs;
+    long quietUs = nowUs - Math.max(call.neededUs, visit.newsUs());
+    boolean hasFetched = visit.hasCompany() && visit.isInformed() && quietUs >= QUIET_US;
+    // A join that is refused again and again, or a group that never rests, must not keep its place.
+    return hasFetched || quietUs >= HEAL_US || nowUs - call.neededUs >= 12 * HEAL_US;
+  }
+
+  private boolean awaitsAnswer(Board board) {
+    Map<String, Integer> revoked = host.switchboard().protocol().bulk().revoked();
+    return board
+        .instructions()
+        .anyMatch(given ->
+            !revoked.containsKey(given.instruction().device()) && board.answerTo(given).isEmpty());
+  }
+}
