@@ -21,7 +21,7 @@ public class WalkThroughIT {
       Pattern.compile("(?m)^(ana|ben|cho)\\$ (.*)\\n((?:(?!```|\\w+\\$ ).*\\n)*)");
   private static final Pattern VARYING =
       Pattern.compile(
-          "\\b[0-9a-f]{6}(?:-[0-9a-f]{6}){3}\\b|[0-9.]+ ms|\\d\\d:\\d\\d:\\d\\d|\u2026| +");
+          "\\b[0-9a-f]{6}(?:-[0-9a-f]{6}){3}\\b|[0-9.]+ ms|\\d+s (?:ago|old)|\\d\\d:\\d\\d:\\d\\d|\u2026| +");
 
   @Test
   void theReadmeWorksAsWritten(@TempDir Path dir) throws IOException {
@@ -30,8 +30,12 @@ public class WalkThroughIT {
 
   /** Takes the directory in which the laptops find {@code harrow}. */
   public static void walkThrough(Path dir, Path bin) throws IOException {
-    List<MatchResult> steps =
-        STEP.matcher(Files.readString(Field.ROOT.resolve("README.md"))).results().toList();
+    walkThrough(dir, bin, Files.readString(Field.ROOT.resolve("README.md")));
+  }
+
+  /** The same for any page that is written in that way. */
+  static void walkThrough(Path dir, Path bin, String page) throws IOException {
+    List<MatchResult> steps = STEP.matcher(page).results().toList();
     assertThat(steps).hasSizeGreaterThan(10);
     try (Field field = new Field(dir, bin)) {
       for (MatchResult step : steps) {
@@ -52,7 +56,7 @@ public class WalkThroughIT {
     } else if (command.endsWith("&")) {
       Job job = laptop.start(command.substring(0, command.length() - 1));
       shown.forEach(job::shows);
-    } else if (command.startsWith("harrow status")) {
+    } else if (command.matches("harrow (status.*|fleet.*|assign)")) {
       // A person looks again while the group is still changing.
       Job[] last = new Job[1];
       Job.until(
@@ -66,7 +70,8 @@ public class WalkThroughIT {
       assertThat(showsAll(job, shown)).as(() -> shown + " from " + job).isTrue();
       // netcheck exits with 1 if it has found something, and pub if nobody has heard.
       boolean fails = job.out().contains("no answer") || job.out().contains("you are alone");
-      assertThat(job.exit()).as(job::toString).isEqualTo(fails ? 1 : 0);
+      boolean waits = job.out().contains(": waiting for ");
+      assertThat(job.exit()).as(job::toString).isEqualTo(fails ? 1 : waits ? 3 : 0);
     }
   }
 
