@@ -60,6 +60,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [One attempt, or one node's word, is no proof](silence-and-one-word.md)
 - [One key for a name, revoked for ever](one-key-for-a-name.md)
 - [Enrolling from a roster](roster.md)
+- [Seeing and moving a fleet](fleet.md)
 - [A version for each build](build-versions.md)
 - [A deputy revokes for ever](deputies-revoke-for-ever.md): why its end undoes no revocation, and what that costs
 - [Restored authorities](restored-authorities.md)

@@ -7,7 +7,9 @@ import harrow.crypto.BundleFiles;
 import harrow.crypto.Credential;
 import harrow.crypto.CredentialFiles;
 import harrow.crypto.Identity;
+import harrow.node.fleet.FleetList;
 import harrow.node.settings.ConfigFile;
+import harrow.node.settings.FleetOptions;
 import harrow.node.settings.Options;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -19,6 +21,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -61,6 +65,52 @@ class RosterTest {
     assertThat(identity("keys/ana").pass()).isPresent();
     assertThat(preloaded("ana")).containsExactly("ana", "ben");
     assertThat(preloaded("cho")).containsExactly("cho");
+  }
+
+  @Test
+  void rowsThatNameCoordinatorsGetTheirSitesGroupAndTheCoordinatorAList() throws IOException {
+    roster(
+        """
+        name,groups,site,coordinators
+        ana,ops,hq,ana
+        ben,ops,Valley 3,ana
+        cho,ops,Valley-3,ana
+        dee,ops,hq,
+        """);
+    succeed(APPLY);
+    succeed(INSTALL);
+
+    FleetOptions ana = ConfigFile.read(home.resolve("device/harrow.toml")).fleet();
+    assertThat(ana.coordinators()).containsExactly("ana");
+    assertThat(FleetList.read(ana.list()).devices())
+        .extracting(FleetList.Device::fleet)
+        .containsExactly("fleet.hq", fleetOf("ben").group(), "fleet.Valley-3")
+        .doesNotHaveDuplicates();
+    assertThat(identity("keys/ana").credential().grants("fleet.Valley-3")).isTrue();
+    assertThat(identity("keys/cho").credential().grants()).containsExactly("ops", "fleet.Valley-3");
+    assertThat(fleetOf("cho").list()).isNull();
+    assertThat(fleetOf("dee")).isEqualTo(FleetOptions.NONE);
+    assertThat(succeed(APPLY)).endsWith("0 new, 0 changed, 4 unchanged\n");
+  }
+
+  @Test
+  void aLargeSiteHasSeveralFleetGroupsAndANewRowMovesNobody() throws IOException {
+    String header = "name,groups,site,coordinators\n";
+    String rows =
+        IntStream.range(0, 65).mapToObj("d%d,ops,hq,d0\n"::formatted).collect(Collectors.joining());
+    roster(header + rows);
+    succeed(APPLY);
+
+    roster(header + "ana,ops,hq,d0\n" + rows);
+
+    assertThat(succeed(APPLY))
+        .contains("d0: a new list", "ana: new, for ops fleet.hq.2")
+        .endsWith("1 new, 1 changed, 64 unchanged\n");
+    assertThat(fleetOf("d63").group()).isEqualTo("fleet.hq");
+  }
+
+  private FleetOptions fleetOf(String name) throws IOException {
+    return ConfigFile.read(home.resolve("keys/" + name + "/harrow.toml")).fleet();
   }
 
   @ParameterizedTest

@@ -77,7 +77,7 @@ final class FleetHost implements Host {
                 this,
                 fleet.group(),
                 fleet.coordinators(),
-                fleet.group().isEmpty() ? Assignments.NONE : files.load(),
+                fleet.group().isEmpty() ? AssignmentFiles.Found.NOTHING : files.load(),
                 fleet.list() instanceof Path file ? read(file, log) : null);
   }
 
@@ -91,9 +91,9 @@ final class FleetHost implements Host {
   }
 
   /** Takes up what earlier runs have obeyed. It comes before any join. */
-  void start(long nowUs) {
+  void start(long nowUs, List<String> settings) {
     if (agent != null) {
-      agent.start(nowUs);
+      agent.start(nowUs, settings);
     }
   }
 

@@ -13,7 +13,8 @@ import java.util.function.LongConsumer;
 
 /**
  * Keeps the node in the groups that its settings name, at the start and at each reload. Of a naming
- * and a leave, the later stands, and so it is with a coordinator's instruction. Whatever the settings say that is not in force is a trouble.
+ * and a leave, the later stands, and so it is with a coordinator's instruction. Whatever the
+ * settings say that is not in force is a trouble.
  */
 final class OwnSettings implements Switchboard.Reloader {
   private final Source first;
@@ -44,7 +45,7 @@ final class OwnSettings implements Switchboard.Reloader {
   }
 
   void start(long nowUs) {
-    fleet.start(nowUs);
+    fleet.start(nowUs, first.options().groups());
     take(nowUs, first);
   }
 
@@ -87,6 +88,7 @@ final class OwnSettings implements Switchboard.Reloader {
       }
     }
     dropped.addAll(latest.options().groups());
+    dropped.removeAll(source.options().groups());
     dropped.removeAll(groups);
     named.replace(groups);
     latest = source;

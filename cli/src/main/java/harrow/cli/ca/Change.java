@@ -41,7 +41,8 @@ record Change(
     Optional<byte[]> newList) {
 
   /** Signs what the row needs, in memory only. */
-  static Change of(RosterFile.Row row, FleetPlan fleet, CertificateAuthority ca, Path out) throws IOException {
+  static Change of(RosterFile.Row row, FleetPlan fleet, CertificateAuthority ca, Path out)
+      throws IOException {
     String name = row.name();
     List<String> grants = fleet.grantsOf(row);
     Path home = out.resolve(name);

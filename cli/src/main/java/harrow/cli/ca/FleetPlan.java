@@ -65,7 +65,8 @@ final class FleetPlan {
   List<String> warnings() {
     List<String> warnings = new ArrayList<>();
     Set<String> names = rows.stream().map(RosterFile.Row::name).collect(Collectors.toSet());
-    List<String> absent = byCoordinator.keySet().stream().filter(it -> !names.contains(it)).toList();
+    List<String> absent =
+        byCoordinator.keySet().stream().filter(it -> !names.contains(it)).toList();
     if (!absent.isEmpty()) {
       warnings.add(
           "these coordinators have no row, so they get no list of the fleet, and whoever has such a name will be obeyed: "

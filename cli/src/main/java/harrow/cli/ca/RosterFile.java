@@ -36,7 +36,8 @@ final class RosterFile {
 
   private record Cells(int line, List<String> texts) {}
 
-  private static final List<String> COLUMNS = List.of("name", "groups", "join", "site", "peers", "coordinators");
+  private static final List<String> COLUMNS =
+      List.of("name", "groups", "join", "site", "peers", "coordinators");
   private static final String SEPARATORS = ",;\t";
   private static final Pattern SPACES = Pattern.compile("[\\h\\v]+");
 

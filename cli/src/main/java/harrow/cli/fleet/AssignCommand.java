@@ -47,6 +47,9 @@ public final class AssignCommand implements Callable<Integer> {
   /** An instruction to a site that is met in this time surely outranks all that the site has. */
   private static final Duration MEETING = Duration.ofSeconds(5);
 
+  /** A device that has fetched a join before its credential refuses first, and then obeys. */
+  private static final Duration SECOND_THOUGHTS = Duration.ofSeconds(3);
+
   /** Far fewer than a node holds open for a client, and enough to share its syncs. */
   private static final int PUTS_AT_ONCE = 256;
 
@@ -176,6 +179,9 @@ public final class AssignCommand implements Callable<Integer> {
     lookout.await(
         Duration.ofMillis(endMs - clock.nowMs()),
         at -> errandsAt(at, given).noneMatch(Errand::isWaiting));
+    if (!credentials.isEmpty()) {
+      lookout.await(SECOND_THOUGHTS, at -> errandsAt(at, given).noneMatch(Errand::isRefused));
+    }
     tally.addAll(lookout.read(all -> all.stream().flatMap(at -> errandsAt(at, given)).toList()));
   }
 
@@ -222,7 +228,8 @@ public final class AssignCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     lookout.settle(Duration.ofMillis((long) (waitS * 1000)));
     List<String> failures =
-        lookout.read(all -> all.stream().map(Outpost::failure).filter(it -> !it.isEmpty()).toList());
+        lookout.read(
+            all -> all.stream().map(Outpost::failure).filter(it -> !it.isEmpty()).toList());
     if (!failures.isEmpty()) {
       throw new IOException("the instructions cannot all be read: " + failures.getFirst());
     }

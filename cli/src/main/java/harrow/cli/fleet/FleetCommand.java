@@ -38,8 +38,8 @@ import picocli.CommandLine.Parameters;
 public final class FleetCommand implements Callable<Integer> {
   private static final Duration REFRESH = Duration.ofSeconds(2);
 
-  /** As often as an idle device reports. An idle site can afford it unless it is metered. */
-  private static final Duration METRICS_EVERY = Duration.ofMinutes(10);
+  /** That adds under a tenth to an idle uplink, unless it is metered. See journal/fleet.md. */
+  private static final Duration METRICS_EVERY = Duration.ofMinutes(15);
 
   private static final int METRICS_PORT = 9741;
 
@@ -69,7 +69,7 @@ public final class FleetCommand implements Callable<Integer> {
       paramLabel = "TIME",
       description =
           "Visit the sites this often, such as 90s or 1h. With 0 it stays there, which costs each"
-              + " uplink a link. Default: 0 with --watch, and otherwise 10m.")
+              + " uplink a link. Default: 0 with --watch, and otherwise 15m.")
   private @Nullable String every;
 
   @Option(

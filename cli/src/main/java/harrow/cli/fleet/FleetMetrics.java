@@ -78,8 +78,8 @@ final class FleetMetrics {
     add(Gauge.DEVICE_TROUBLES, device, report.troubles().size());
     report.groups().stream()
         .filter(group -> !group.heldBack().isEmpty())
-        .forEach(
-            it -> add(Gauge.GROUP_HELD_BACK, Labels.of("group", it.name(), "by", it.heldBack()), 1));
+        .forEach(it ->
+            add(Gauge.GROUP_HELD_BACK, Labels.of("group", it.name(), "by", it.heldBack()), 1));
   }
 
   private void addAge(Gauge gauge, Labels labels, long thenMs) {

@@ -163,7 +163,8 @@ final class FleetPage {
       case REFUSED -> "refusing: " + names;
       case WAITING -> "yet to answer: " + names;
       case HELD_BACK -> heldBack(first.current().orElseThrow()).getFirst() + asOf(List.of(first));
-      case OWN_MACHINE -> names + asOf(those) + ": " + first.current().orElseThrow().troubles().getFirst();
+      case OWN_MACHINE ->
+          names + asOf(those) + ": " + first.current().orElseThrow().troubles().getFirst();
       case MISSES -> missed(those) + asOf(those);
       case NONE -> "";
     };
@@ -199,7 +200,8 @@ final class FleetPage {
     String report =
         seen.last()
             .map(it -> age(nowMs - it.madeMs()) + " old")
-            .map(it -> seen.state() == Sighting.State.CURRENT ? ink.on(it) : Ink.BAD.on("stale, " + it))
+            .map(it ->
+                seen.state() == Sighting.State.CURRENT ? ink.on(it) : Ink.BAD.on("stale, " + it))
             .orElse("none");
     List<String> groups =
         last.stream().flatMap(it -> it.groups().stream()).map(Report.Group::name).sorted().toList();
@@ -224,7 +226,10 @@ final class FleetPage {
           said.addAll(report.troubles());
           if (report.missing() > 0) {
             List<String> groups =
-                report.groups().stream().filter(it -> it.missing() > 0).map(Report.Group::name).toList();
+                report.groups().stream()
+                    .filter(it -> it.missing() > 0)
+                    .map(Report.Group::name)
+                    .toList();
             said.add(
                 "misses %s, in %s"
                     .formatted(some(report.misses(), 16, report.missing()), some(groups, 8)));
@@ -233,7 +238,9 @@ final class FleetPage {
     List<String> notes = new ArrayList<>();
     said.forEach(text ->
         notes.add(
-            seen.current().isPresent() ? Ink.WARN.on(text) : Ink.FAINT.on("it said then: " + text)));
+            seen.current().isPresent()
+                ? Ink.WARN.on(text)
+                : Ink.FAINT.on("it said then: " + text)));
     seen.errands().stream()
         .filter(each -> each.isWaiting() || each.isRefused())
         .forEach(it ->
@@ -268,6 +275,8 @@ final class FleetPage {
 
   static String age(long ms) {
     long s = Math.max(0, ms) / 1000;
-    return s < 120 ? s + "s" : s < 7200 ? s / 60 + "m" : s < 172_800 ? s / 3600 + "h" : s / 86_400 + "d";
+    return s < 120
+        ? s + "s"
+        : s < 7200 ? s / 60 + "m" : s < 172_800 ? s / 3600 + "h" : s / 86_400 + "d";
   }
 }

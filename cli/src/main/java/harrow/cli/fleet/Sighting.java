@@ -46,7 +46,8 @@ record Sighting(
         revoked
             ? State.REVOKED
             : isCurrent ? State.CURRENT : running.isPresent() ? State.STALE : State.SILENT;
-    return new Sighting(device, state, last.map(Dated::madeMs), last, Errand.standing(at.board, device.name()))
+    return new Sighting(
+            device, state, last.map(Dated::madeMs), last, Errand.standing(at.board, device.name()))
         .heardAt(running.isPresent() ? Optional.of(nowMs) : at.lastSeenMs(device.name()));
   }
 

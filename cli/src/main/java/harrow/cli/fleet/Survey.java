@@ -1,6 +1,5 @@
 package harrow.cli.fleet;
 
-import harrow.client.Status;
 import harrow.node.fleet.Board;
 import harrow.node.fleet.FleetList;
 import harrow.node.fleet.Report;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -31,13 +31,15 @@ record Survey(String node, long takenMs, Map<String, Sighting> byDevice, List<St
   /** With {@code unlistedToo}, it also has the devices that report in those groups unlisted. */
   static Survey of(
       long nowMs,
-      Status status,
+      String node,
+      Predicate<String> isRevoked,
       List<FleetList.Device> devices,
       boolean unlistedToo,
       Collection<Outpost> outposts) {
     Map<String, FleetList.Device> listed =
         devices.stream()
-            .collect(Collectors.toMap(FleetList.Device::name, Function.identity(), (one, _) -> one));
+            .collect(
+                Collectors.toMap(FleetList.Device::name, Function.identity(), (one, _) -> one));
     Map<String, List<FleetList.Device>> byGroup =
         devices.stream().collect(Collectors.groupingBy(FleetList.Device::fleet));
     Map<String, Sighting> all = new HashMap<>();
@@ -51,13 +53,13 @@ record Survey(String node, long takenMs, Map<String, Sighting> byDevice, List<St
                   : unlistedToo)
           .forEach(post -> here.add(asReported(post, at.group)));
       for (FleetList.Device device : here) {
-        Sighting seen = Sighting.of(nowMs, device, at, Desk.isRevoked(status, device.name()));
+        Sighting seen = Sighting.of(nowMs, device, at, isRevoked.test(device.name()));
         all.merge(device.name(), seen, Survey::better);
       }
     }
     List<String> failures =
         outposts.stream().map(Outpost::failure).filter(it -> !it.isEmpty()).distinct().toList();
-    return new Survey(status.node(), nowMs, all, failures);
+    return new Survey(node, nowMs, all, failures);
   }
 
   private static FleetList.Device asReported(Board.Post post, String group) {

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Predicate;
 
 /** Takes looks at a fleet, or at some of its devices and sites. One thread uses it. */
 final class Surveyor implements AutoCloseable {
@@ -54,9 +55,11 @@ final class Surveyor implements AutoCloseable {
 
   private Survey lookAgain(Stay held) throws IOException, InterruptedException {
     Status status = statusOf(held.lookout.client);
-    if (held.lookout.isInterrupted() || !desk.list(status).equals(held.list)) {
-      close();
-      return lookAfresh(true);
+    // A fresh look takes seconds, for which the last must not pass for the present.
+    if (held.lookout.isInterrupted()) {
+      throw new IOException("the node has restarted, or has put this command out of a group");
+    } else if (!desk.list(status).equals(held.list)) {
+      throw new IOException("the list of the fleet has changed");
     }
     return survey(held.lookout, status, held.list);
   }
@@ -87,7 +90,9 @@ final class Surveyor implements AutoCloseable {
 
   private Survey survey(Lookout lookout, Status status, FleetList list) {
     List<FleetList.Device> chosen = chosenFrom(list);
-    return lookout.read(all -> Survey.of(clock.nowMs(), status, chosen, isOfAll(), all));
+    Predicate<String> isRevoked = device -> Desk.isRevoked(status, device);
+    return lookout.read(
+        all -> Survey.of(clock.nowMs(), status.node(), isRevoked, chosen, isOfAll(), all));
   }
 
   private static Status statusOf(Client client) throws IOException, InterruptedException {

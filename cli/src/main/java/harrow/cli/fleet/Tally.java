@@ -56,7 +56,8 @@ final class Tally {
 
   private static String line(List<Errand> alike) {
     Errand first = alike.getFirst();
-    List<String> names = alike.stream().map(each -> each.instruction().device()).distinct().toList();
+    List<String> names =
+        alike.stream().map(each -> each.instruction().device()).distinct().toList();
     String what = first.instruction().words() + ": ";
     String all = String.join(", ", names);
     if (first.is(Answer.Result.DONE)) {
@@ -65,6 +66,11 @@ final class Tally {
     return what
         + (first.isWaiting()
             ? Ink.WARN.on("waiting for " + all)
-            : Ink.BAD.on(first.state() + (first.isRefused() ? " by " : " at ") + all + ", since " + first.reason()));
+            : Ink.BAD.on(
+                first.state()
+                    + (first.isRefused() ? " by " : " at ")
+                    + all
+                    + ", since "
+                    + first.reason()));
   }
 }

@@ -1,8 +1,8 @@
 package harrow.cli.inspect;
 
 import harrow.cli.front.Ink;
-import harrow.cli.front.Table;
 import harrow.cli.front.KeptWords;
+import harrow.cli.front.Table;
 import harrow.cli.front.Words;
 import harrow.client.Status;
 import java.util.ArrayList;
@@ -197,7 +197,8 @@ record StatusPage(Status status, boolean all) {
       return List.of("No peers known. Give the node one with --peer IP:PORT.");
     }
     List<List<String>> rows = new ArrayList<>();
-    rows.add(Table.heading("PEER", "SITE", "ADDRESS", "ROUND TRIP", "PACKETS", "LINK", "A DAY", "WAY"));
+    rows.add(
+        Table.heading("PEER", "SITE", "ADDRESS", "ROUND TRIP", "PACKETS", "LINK", "A DAY", "WAY"));
     status.peers().stream()
         .sorted(
             Comparator.comparing((Status.Peer peer) -> peer.reach().equals("idle"))

@@ -83,8 +83,11 @@ class FleetIT {
           again,
           page ->
               devices(page, "valley").allMatch(it -> isCurrentIn(it, "evac"))
-                  && devices(page, "").noneMatch(it -> it.path("report").path("missing").asInt() > 0));
-      assertThat(devices(lastPage(again), "valley").flatMap(it -> it.get("instructions").valueStream()))
+                  && devices(page, "")
+                      .noneMatch(it -> it.path("report").path("missing").asInt() > 0));
+      assertThat(
+              devices(lastPage(again), "valley")
+                  .flatMap(it -> it.get("instructions").valueStream()))
           .hasSize(18)
           .allMatch(it -> is(it, "done"));
     }
@@ -102,7 +105,8 @@ class FleetIT {
     String apply = "harrow ca apply ca roster.csv --out keys";
     field.ana.run("harrow ca init ca && " + apply + " && cp -a keys devices");
     Files.writeString(
-        dir.resolve("roster.csv"), roster.toString().replace(",ops,ops,valley", ",ops evac,ops,valley"));
+        dir.resolve("roster.csv"),
+        roster.toString().replace(",ops,ops,valley", ",ops evac,ops,valley"));
     field.ana.run(apply).shows("0 new, 6 changed, 34 unchanged");
   }
 

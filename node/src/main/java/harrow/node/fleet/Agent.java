@@ -23,7 +23,7 @@ public final class Agent {
       Host host,
       String fleet,
       List<String> coordinators,
-      Assignments found,
+      AssignmentFiles.Found found,
       @Nullable FleetList list) {
     this.host = host;
     String me = host.identity().name();
@@ -53,9 +53,9 @@ public final class Agent {
     return groups.stream().filter(each -> !each.equals(group)).toList();
   }
 
-  /** Call it before the node joins anything. */
-  public void start(long nowUs) {
-    obedience.start(nowUs);
+  /** Call it before the node joins anything, with the groups that its settings name. */
+  public void start(long nowUs, List<String> named) {
+    obedience.start(nowUs, named);
   }
 
   /** Takes the groups that the settings now name, and returns those that the node is to stay in. */
@@ -72,7 +72,8 @@ public final class Agent {
     if (home != null) {
       nextUs = Math.min(nextUs, home.advance(nowUs));
       if (home.isInformed()) {
-        if (obedience.obey(nowUs, home)) {
+        obedience.obey(nowUs, home);
+        if (obedience.takeNews()) {
           reporter.reportNow();
         }
         // The report goes first, so whoever has the answer sees the device in its new groups.

@@ -16,6 +16,11 @@ import java.util.stream.Stream;
  * So an old or empty state directory undoes none.
  */
 public final class AssignmentFiles {
+  /** What the state directory has, and what all places have together. */
+  public record Found(Assignments inState, Assignments all) {
+    public static final Found NOTHING = new Found(Assignments.NONE, Assignments.NONE);
+  }
+
   private static final String NAME = "assigned";
 
   private final List<Path> files;
@@ -30,19 +35,21 @@ public final class AssignmentFiles {
   }
 
   /** What a damaged copy held is in the other, or is obeyed again from the store. */
-  public Assignments load() {
-    Assignments all = Assignments.NONE;
-    for (Path file : files.stream().filter(Files::exists).toList()) {
-      try {
-        all =
-            all.and(
-                Assignments.parse(SavedText.read(file), identity.name(), identity.authority())
-                    .orElseThrow(() -> new IOException(file + " is damaged, or another device's")));
-      } catch (IOException e) {
-        warn.accept("a copy of the assignments is ignored: " + e.getMessage());
-      }
+  public Found load() {
+    List<Assignments> copies = files.stream().map(this::read).toList();
+    return new Found(copies.getFirst(), copies.stream().reduce(Assignments.NONE, Assignments::and));
+  }
+
+  private Assignments read(Path file) {
+    try {
+      return Files.notExists(file)
+          ? Assignments.NONE
+          : Assignments.parse(SavedText.read(file), identity.name(), identity.authority())
+              .orElseThrow(() -> new IOException(file + " is damaged, or another device's"));
+    } catch (IOException e) {
+      warn.accept("a copy of the assignments is ignored: " + e.getMessage());
+      return Assignments.NONE;
     }
-    return all;
   }
 
   /** Returns once the state directory's copy is synced. The node can do without the other. */

@@ -73,7 +73,8 @@ public record Assignments(Map<String, Entry> byGroup, Optional<Credential> crede
 
   String text(String device) {
     ObjectNode json = Documents.create().put("format", FORMAT).put("device", device);
-    credential.ifPresent(it -> json.put("credential", Base64.getEncoder().encodeToString(it.encode())));
+    credential.ifPresent(
+        it -> json.put("credential", Base64.getEncoder().encodeToString(it.encode())));
     ObjectNode groups = json.putObject("groups");
     new TreeMap<>(byGroup)
         .forEach((group, entry) ->
@@ -94,7 +95,8 @@ public record Assignments(Map<String, Entry> byGroup, Optional<Credential> crede
         .filter(json -> json.path("device").asText().equals(device))
         .map(json ->
             new Assignments(
-                entriesIn(json.path("groups")), check(json.path("credential").asText(), authority)));
+                entriesIn(json.path("groups")),
+                check(json.path("credential").asText(), authority)));
   }
 
   /** Returns the credential that is in that base64, if that authority stands behind it. */

@@ -54,7 +54,9 @@ public final class Board {
     }
   }
 
-  /** Forgets all that a revocation has voided. Only one device writes a key, so no other is left. */
+  /**
+   * Forgets all that a revocation has voided. Only one device writes a key, so no other is left.
+   */
   public void drop(String key) {
     if (posts.remove(key) instanceof Post gone) {
       charsByAuthor.merge(gone.author, -charsOf(gone), Integer::sum);

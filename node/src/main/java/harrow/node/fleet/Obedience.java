@@ -38,23 +38,44 @@ final class Obedience {
   private Assignments saved;
   private List<String> named = List.of();
   private boolean saving;
+  private boolean hasNews;
   private String unsaved = "";
   private long saveUs = Long.MIN_VALUE;
   private long hinderedSinceUs = NEVER;
   private boolean hindered;
 
-  Obedience(Host host, List<String> coordinators, Assignments found) {
+  Obedience(Host host, List<String> coordinators, AssignmentFiles.Found found) {
     this.host = host;
     this.coordinators = coordinators;
-    inForce = saved = found;
+    inForce = found.all();
+    saved = found.inState();
   }
 
-  /** Takes the credential that an earlier run was sent, unless a later one has been installed. */
-  void start(long nowUs) {
+  /**
+   * Takes the credential that an earlier run was sent, unless a later one has been installed. A
+   * state directory that lacks an entry lacks its join or leave too, so that is made again.
+   */
+  void start(long nowUs, List<String> settings) {
     inForce
         .credential()
         .filter(it -> it.widens(host.identity().latest()))
         .ifPresent(it -> host.widen(nowUs, it));
+    var _ = groupsGiven(settings);
+    inForce
+        .byGroup()
+        .forEach((group, entry) -> {
+          if (!entry.lapsed() && !entry.equals(saved.byGroup().get(group)) && isGranted(group)) {
+            repeat(nowUs, group, entry.joins());
+          }
+        });
+  }
+
+  private void repeat(long nowUs, String group, boolean joins) {
+    if (joins) {
+      host.switchboard().stayIn(nowUs, group);
+    } else {
+      var _ = host.switchboard().protocol().resign(nowUs, group);
+    }
   }
 
   /** Takes the groups that the settings now name, and returns those to stay in. */
@@ -70,9 +91,14 @@ final class Obedience {
         .toList();
   }
 
-  /** Obeys what is new, and returns whether that has changed anything. */
-  boolean obey(long nowUs, Visit visit) {
-    Assignments before = inForce;
+  /** Whether it has saved something since this was last asked. */
+  boolean takeNews() {
+    boolean had = hasNews;
+    hasNews = false;
+    return had;
+  }
+
+  void obey(long nowUs, Visit visit) {
     obstacles.clear();
     hindered = false;
     // A credential has no group, so it comes first. Then come the joins, so no device is stranded.
@@ -84,7 +110,6 @@ final class Obedience {
                 .thenComparing(it -> it.instruction().wish() instanceof Instruction.Leave))
         .forEach(given -> attempt(nowUs, visit, given));
     hinderedSinceUs = hindered ? Math.min(hinderedSinceUs, nowUs) : NEVER;
-    return !inForce.equals(before);
   }
 
   private Stream<Given> fromCoordinators(Visit visit) {
@@ -191,6 +216,7 @@ final class Obedience {
             unsaved = failure;
             if (failure.isEmpty()) {
               saved = next;
+              hasNews = true;
               host.noteNamed(staying());
             } else {
               saveUs = nowUs + PATIENCE_US;
@@ -228,7 +254,9 @@ final class Obedience {
     String stamp = given.stamp();
     if (!isFromCoordinator(given)) {
       return new Answer(
-          stamp, Result.REFUSED, "its settings do not name " + it.coordinator() + " as a coordinator");
+          stamp,
+          Result.REFUSED,
+          "its settings do not name " + it.coordinator() + " as a coordinator");
     } else if (obstacles.get(it.key()) instanceof String obstacle) {
       return new Answer(stamp, Result.REFUSED, obstacle);
     } else if (!it.group().isEmpty() && overtaker(given, own).orElse(null) instanceof String who) {
@@ -241,7 +269,8 @@ final class Obedience {
                 && entry.stamp().equals(stamp);
     return isSaved
         ? new Answer(stamp, Result.DONE, "")
-        : new Answer(stamp, Result.REFUSED, "it has obeyed, but a restart may undo that: " + unsaved);
+        : new Answer(
+            stamp, Result.REFUSED, "it has obeyed, but a restart may undo that: " + unsaved);
   }
 
   /** The store may lack an instruction that this device has obeyed, as after a revocation. */

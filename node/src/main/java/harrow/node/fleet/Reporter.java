@@ -9,7 +9,9 @@ import java.util.Optional;
  * otherwise as seldom as {@link Report#period} says.
  */
 final class Reporter {
-  /** A change is reported at its second look, so a fault that mends itself in time costs nothing. */
+  /**
+   * A change is reported at its second look, so a fault that mends itself in time costs nothing.
+   */
   private static final long LOOK_US = 10 * SECOND;
 
   /** Changes are paced by a token bucket, since a device's neighbours sync each to their disks. */
@@ -58,7 +60,8 @@ final class Reporter {
     String text = digest.take(nowUs, incarnation).text();
     Optional<Board.Post> stored = visit.board.at(key);
     String stamp = stored.map(Board.Post::stamp).orElse("");
-    boolean isLost = stamp.equals(replaced) || !stored.map(Board.Post::text).equals(Optional.of(latest));
+    boolean isLost =
+        stamp.equals(replaced) || !stored.map(Board.Post::text).equals(Optional.of(latest));
     boolean differs = !text.equals(latest);
     boolean mayChange = bucketFullUs <= nowUs + (BURST - 1) * CHANGE_US;
     boolean isDue = nowUs >= repeatUs || (mayChange && (isLost || (differs && differed)));
@@ -66,7 +69,8 @@ final class Reporter {
     if (isDue && visit.put(nowUs, key, text, Report.LIFETIME.toSeconds())) {
       int credentialBytes = host.identity().latest().encode().length;
       repeatUs = nowUs + Report.period(text, credentialBytes).toSeconds() * SECOND;
-      bucketFullUs = Math.min(Math.max(bucketFullUs, nowUs), nowUs + (BURST - 1) * CHANGE_US) + CHANGE_US;
+      bucketFullUs =
+          Math.min(Math.max(bucketFullUs, nowUs), nowUs + (BURST - 1) * CHANGE_US) + CHANGE_US;
       latest = text;
       replaced = stamp;
       differed = false;

@@ -1,0 +1,242 @@
+package harrow.node.fleet;
+
+import static harrow.node.fleet.Region.MINUTE;
+import static harrow.protocol.station.Agenda.SECOND;
+import static harrow.protocol.station.Promised.HEAL_US;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.crypto.Credential;
+import harrow.node.fleet.Answer.Result;
+import harrow.node.fleet.Instruction.Given;
+import harrow.node.fleet.Region.Device;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ObedienceTest {
+  private static final Instruction.Wish JOIN = new Instruction.Join();
+  private static final Instruction.Wish LEAVE = new Instruction.Leave(List.of());
+
+  @TempDir Path dir;
+  @AutoClose private Region region;
+  private Device hq;
+  private Device north;
+  private Device ana;
+  private Device ben;
+
+  @BeforeEach
+  void start() {
+    region = new Region(dir, 1);
+    hq = region.add("hq", "hq", "fleet.*");
+    north = region.add("north", "north", "fleet.*");
+    ana = region.add("ana", "valley", "boats");
+    ben = region.add("ben", "valley", "boats");
+    hq.coordinates = north.coordinates = true;
+    ana.coordinators = List.of("hq", "north");
+    region.start();
+    region.run(20 * SECOND);
+  }
+
+  @Test
+  void byDefaultADeviceObeysNobodyAndSaysWhy() {
+    Given given = hq.instruct(ben, "boats", JOIN);
+
+    assertThat(answerTo(given).reason()).isEqualTo("its settings do not name hq as a coordinator");
+    assertThat(ben.groups()).containsExactly("ops");
+  }
+
+  @Test
+  void aNeighbourCanNeitherInstructNorWriteInACoordinatorsName() {
+    Instruction forged = new Instruction("ana", "ops", "hq", LEAVE);
+    ben.put(ana, forged.key(), forged.text());
+    Given own = ben.instruct(ana, "boats", JOIN);
+
+    assertThat(answerTo(own).result()).isEqualTo(Result.REFUSED);
+    assertThat(ana.groups()).containsExactly("ops");
+  }
+
+  @Test
+  void norAnswerForAnother() {
+    ana.kill();
+    Given given = hq.instruct(ana, "boats", JOIN);
+    String done = new Answer(given.stamp(), Result.DONE, "").text();
+    ben.put(ana, Answer.keyFor(given.instruction()), done);
+
+    assertThat(hq.boardOf(ana).answerTo(given)).isEmpty();
+  }
+
+  @Test
+  void aCoordinatorStaysUntilASiteThatWasCutOffHasAnsweredEvenIfItRestarts() {
+    region.cutOff.add("valley");
+    hq.instruct(ana, "boats", JOIN);
+    hq.restart();
+    region.run(5 * MINUTE);
+
+    region.cutOff.clear();
+
+    region.await(2 * HEAL_US, () -> ana.groups().contains("boats"));
+    region.await(HEAL_US, () -> !hq.memberships().contains(ana.fleet()));
+  }
+
+  @Test
+  void anOldInstructionThatComesLateUndoesNoNewerOneEvenOnAnEmptiedDisk() {
+    region.cutOff.add("north");
+    Given old = north.instruct(ana, "ops", JOIN);
+    region.run(SECOND);
+    assertThat(answerTo(hq.instruct(ana, "ops", LEAVE)).result()).isEqualTo(Result.DONE);
+
+    // No holder of the newer one is left, so only the spare copy of the assignments knows of it.
+    ben.kill();
+    north.kill();
+    hq.kill();
+    hq.emptyState();
+    hq.start();
+    ana.kill();
+    ana.emptyState();
+    ana.start();
+    region.cutOff.clear();
+    north.start();
+    region.run(MINUTE);
+
+    assertThat(answerTo(old))
+        .isEqualTo(new Answer(old.stamp(), Result.OVERTAKEN, "it has a later instruction from hq"));
+    assertThat(ana.groups()).isEmpty();
+  }
+
+  @Test
+  void aCoordinatorWithASlowClockStillOutranksWhatItHasSeen() {
+    north.wallErrorUs = -600 * MINUTE;
+    north.kill();
+    north.emptyState();
+    hq.instruct(ana, "boats", JOIN);
+    north.start();
+    region.run(HEAL_US);
+
+    assertThat(answerTo(north.instruct(ana, "boats", LEAVE)).result()).isEqualTo(Result.DONE);
+    assertThat(ana.groups()).containsExactly("ops");
+  }
+
+  @Test
+  void aDeviceLeavesNothingUntilItIsGrantedWhatItIsToJoin() {
+    Given join = hq.instruct(ana, "evac", JOIN);
+    Given leave = hq.instruct(ana, "ops", new Instruction.Leave(List.of("evac")));
+    assertThat(answerTo(join).reason()).isEqualTo("it is not granted evac");
+    assertThat(answerTo(leave).reason()).isEqualTo("it stays until it is granted evac");
+    assertThat(answerTo(widen(ben)).reason()).contains("another name or key");
+    assertThat(ana.groups()).containsExactly("ops");
+
+    Given wider = widen(ana);
+
+    assertThat(List.of(wider, join, leave)).allMatch(it -> answerTo(it).result() == Result.DONE);
+    assertThat(ana.groups()).containsExactly("evac");
+    ana.restart();
+    assertThat(ana.groups()).containsExactly("evac");
+  }
+
+  /** Sends ana a wider credential of that device. */
+  private Given widen(Device whose) {
+    Credential wider = region.ca.widen(whose.identity().latest(), List.of("evac"));
+    return hq.instruct(ana, "", Instruction.Widen.to(wider.encode()));
+  }
+
+  @Test
+  void nothingIsCalledDoneUntilItIsSaved() {
+    ana.cannotSave = true;
+    Given given = hq.instruct(ana, "boats", JOIN);
+    assertThat(answerTo(given).reason()).endsWith("a restart may undo that: the disk is full");
+
+    ana.cannotSave = false;
+    region.run(HEAL_US);
+
+    assertThat(answerTo(given).result()).isEqualTo(Result.DONE);
+  }
+
+  @Test
+  void settingsThatLaterGainOrLoseTheGroupAreTheLaterWord() {
+    hq.instruct(ana, "boats", JOIN);
+    answerTo(hq.instruct(ana, "ops", LEAVE));
+    assertThat(groupsUnder("ops")).containsExactly("boats");
+
+    assertThat(groupsUnder("boats")).containsExactly("boats");
+
+    assertThat(groupsUnder("ops")).containsExactly("ops");
+  }
+
+  private List<String> groupsUnder(String named) {
+    ana.named = List.of(named);
+    ana.restart();
+    region.run(HEAL_US);
+    return ana.groups();
+  }
+
+  @Test
+  void whatBothCopiesHaveLostIsObeyedAgainFromTheStore() throws IOException {
+    answerTo(hq.instruct(ana, "ops", LEAVE));
+    ana.kill();
+    ana.emptyState();
+    Files.writeString(dir.resolve("ana/assigned"), "{\"format\":1,\"dev");
+
+    ana.start();
+
+    region.await(2 * HEAL_US, () -> ana.groups().isEmpty());
+    assertThat(ana.log).anyMatch(line -> line.contains("ana/assigned is damaged"));
+  }
+
+  @Test
+  void aLeaveThatOnlyAnEmptiedDiskHadHeardOfIsMadeAgain() {
+    ben.kill();
+    region.cutOff.add("valley");
+    ana.coordinators = List.of("ana");
+    ana.restart();
+    ana.instruct(ana, "ops", LEAVE);
+    region.run(HEAL_US);
+    ana.kill();
+    ana.emptyState();
+
+    ana.start();
+    region.cutOff.clear();
+    region.run(MINUTE);
+
+    assertThat(hq.switchboard().protocol().absence("ops").missing()).containsExactly("ben");
+  }
+
+  @Test
+  void theFirstFormatOfTheFileIsStillRead() throws IOException {
+    ana.kill();
+    Files.createDirectories(dir.resolve("ana"));
+    Files.writeString(
+        dir.resolve("ana/assigned"),
+        """
+        {"format":1,"device":"ana","groups":{
+        "boats":{"joins":true,"stamp":"01-00","coordinator":"hq","named":false,"lapsed":false},
+        "ops":{"joins":false,"stamp":"02-00","coordinator":"hq","named":true,"lapsed":false}}}
+        """);
+
+    ana.start();
+
+    assertThat(ana.groups()).containsExactly("boats");
+  }
+
+  @Test
+  void aRevokedCoordinatorsInstructionGoesNoFurther() {
+    ana.kill();
+    north.instruct(ana, "ops", LEAVE);
+    region.run(HEAL_US);
+    hq.switchboard().protocol().revoke(region.nowUs, region.ca.revoke("north").encode());
+    region.run(HEAL_US);
+
+    ana.start();
+    region.run(MINUTE);
+
+    assertThat(ana.groups()).containsExactly("ops");
+  }
+
+  private Answer answerTo(Given given) {
+    return hq.boardOf(ana).answerTo(given).orElseThrow();
+  }
+}

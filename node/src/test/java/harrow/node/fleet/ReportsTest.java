@@ -1,0 +1,80 @@
+package harrow.node.fleet;
+
+import static harrow.node.fleet.Region.MINUTE;
+import static harrow.protocol.station.Agenda.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.node.fleet.Region.Device;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ReportsTest {
+  @AutoClose private Region region;
+  private Device hq;
+  private Device ana;
+  private Device ben;
+
+  @BeforeEach
+  void start(@TempDir Path dir) {
+    region = new Region(dir, 1);
+    hq = region.add("hq", "hq", "fleet.*");
+    ana = region.add("ana", "valley");
+    ben = region.add("ben", "valley");
+    hq.coordinates = true;
+    region.start();
+    region.run(MINUTE);
+    ana.originated.clear();
+  }
+
+  @Test
+  void aChangeThatLastsIsReportedWithin20Seconds() {
+    ana.troubles = List.of("the firewall is shut");
+    ben.kill();
+    region.run(25 * SECOND);
+
+    assertThat(ana.originated).isNotEmpty();
+    Report report = reportOf(ana);
+    assertThat(report.misses()).containsExactly("ben");
+    assertThat(report.groups()).containsExactly(new Report.Group("ops", 1, ""));
+    assertThat(report.troubles()).containsExactly("the firewall is shut");
+  }
+
+  @Test
+  void aSplitThatHealsInTimeCostsNoReport() {
+    region.cutOff.add("valley");
+    region.run(7 * SECOND);
+    region.cutOff.clear();
+    region.run(MINUTE);
+
+    assertThat(ana.originated).isEmpty();
+  }
+
+  @Test
+  void aDeviceThatKeepsChangingReportsEveryTwoMinutesAndItsLastStateComes() {
+    for (int i = 0; i < 120; i++) {
+      ana.troubles = List.of("trouble " + i);
+      region.run(10 * SECOND);
+    }
+    assertThat(ana.originated).hasSizeBetween(10, 16);
+
+    region.run(2 * MINUTE);
+
+    assertThat(reportOf(ana).troubles()).containsExactly("trouble 119");
+  }
+
+  @Test
+  void aCoordinatorHasTheReportsOfASiteThatWasCutOffBeforeAnybodyLooked() {
+    region.cutOff.add("valley");
+
+    assertThat(reportOf(ana).site()).isEqualTo("valley");
+  }
+
+  private Report reportOf(Device device) {
+    return Report.parse(hq.boardOf(device).reportOf(device.name).orElseThrow().text())
+        .orElseThrow();
+  }
+}
