@@ -75,9 +75,10 @@ class GroupsIT extends AtAScriptedNode {
   void aGroupThatIsNoLongerGrantedIsNoLongerOffered() {
     phone.press("medics");
     phone.sees("#join", "Join");
-    node.grants = "'ops'";
+    node.grants = "'ops','fleet.valley'";
     phone.headline("This page does not offer you medics");
     assertThat(phone.element("join").isDisplayed()).isFalse();
+    assertThat(phone.texts("#groups button:not([hidden])")).doesNotContain("fleet.valley");
   }
 
   @Test

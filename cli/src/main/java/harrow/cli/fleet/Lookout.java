@@ -91,21 +91,36 @@ final class Lookout implements AutoCloseable {
     return interrupted;
   }
 
-  /** Looks for each site for that long. It always reads this node's own disk to the end. */
+  /**
+   * Looks for the sites until that long has passed without a further one being found, so a slow
+   * uplink here is not taken for their silence. It always reads this node's own disk to the end.
+   */
   void settle(Duration wait) throws IOException, InterruptedException {
-    await(wait, at -> at.isSettled(clock.nowMs()) || !at.failure().isEmpty());
+    long startMs = clock.nowMs();
+    for (long leftMs = wait.toMillis(); leftMs > 0; ) {
+      Predicate<Outpost> isDone = at -> at.isSettled(clock.nowMs()) || !at.failure().isEmpty();
+      if (await(Duration.ofMillis(leftMs), isDone)) {
+        break;
+      }
+      long foundMs = read(all -> all.stream().mapToLong(Outpost::metMs).reduce(startMs, Math::max));
+      leftMs = foundMs + wait.toMillis() - clock.nowMs();
+    }
     await(GRACE, at -> at.isRead() && !at.isReceiving(clock.nowMs()));
   }
 
-  /** Waits until that holds of every group, or for that long. */
-  void await(Duration wait, Predicate<Outpost> isDone) throws IOException, InterruptedException {
+  /** Waits until that holds of every group, or for that long, and returns whether it does. */
+  boolean await(Duration wait, Predicate<Outpost> isDone) throws IOException, InterruptedException {
     long endMs = clock.nowMs() + wait.toMillis();
-    while (!interrupted && clock.nowMs() < endMs && !read(all -> all.stream().allMatch(isDone))) {
+    while (!interrupted && clock.nowMs() < endMs) {
+      if (read(all -> all.stream().allMatch(isDone))) {
+        return true;
+      }
       Thread.sleep(POLL_MS);
     }
     if (interrupted) {
       throw new IOException("the node has stopped, or has put this command out of a group");
     }
+    return false;
   }
 
   synchronized <T> T read(Function<Collection<Outpost>, T> reader) {

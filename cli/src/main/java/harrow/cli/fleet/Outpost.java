@@ -38,6 +38,7 @@ final class Outpost {
   private boolean hasLatecomers;
 
   private long newsMs;
+  private long metMs = Long.MIN_VALUE;
   private String failure = "";
 
   /** Takes the devices that should be there, other than the one that is looking. */
@@ -54,6 +55,7 @@ final class Outpost {
     members.keySet().forEach(name -> lastSeenMs.put(name, nowMs));
     members = next;
     hasView = true;
+    metMs = metMs == Long.MIN_VALUE && hasMet() ? nowMs : metMs;
     newsMs = nowMs;
   }
 
@@ -112,8 +114,16 @@ final class Outpost {
 
   /** Whether it has met the site, and has what those whom it met hold. */
   boolean isSettled(long nowMs) {
-    boolean hasMet = listed.isEmpty() || listed.stream().anyMatch(members::containsKey);
-    return hasMet && !isFetching(nowMs);
+    return hasMet() && !isFetching(nowMs);
+  }
+
+  private boolean hasMet() {
+    return listed.isEmpty() || listed.stream().anyMatch(members::containsKey);
+  }
+
+  /** When it first met the site, or else before any time. */
+  long metMs() {
+    return metMs;
   }
 
   boolean isFetching(long nowMs) {

@@ -28,6 +28,9 @@ import java.util.stream.Collectors;
  * site is cut off while a file of its name is in the state directory's {@code cut}.
  */
 final class Swarm {
+  /** How many of each site go on running once all have reported. */
+  private static final int RUNNING = Integer.getInteger("running", Integer.MAX_VALUE);
+
   private final Path keys;
   private final Path state;
   private final Address coordinator;
@@ -93,6 +96,7 @@ final class Swarm {
       throws IOException {
     Region region = new Region(state, number);
     region.cutOff.add("");
+    List<Device> all = new ArrayList<>();
     for (int i = 0; i < devices.size(); i++) {
       FleetList.Device listed = devices.get(i);
       Address address = Address.v4(0x7f010001 + (number << 8) + i, 7400);
@@ -102,13 +106,16 @@ final class Swarm {
       DatagramChannel port = DatagramChannel.open().bind(Addresses.toSocket(address));
       port.configureBlocking(false)
           .register(selector, SelectionKey.OP_READ, new Port(region, device));
-      device.named = List.of("team-" + listed.site());
+      device.named = List.of();
+      all.add(device);
       device.coordinators = List.of(obeyed);
       device.wallErrorUs = System.currentTimeMillis() * MS - Region.EPOCH_US;
       device.peersOutside = i == 0 ? List.of(coordinator) : List.of();
       device.outside = (to, datagram) -> send(region, port, to, datagram);
     }
     region.start();
+    region.run(8000 * MS);
+    all.stream().skip(RUNNING).forEach(Device::kill);
     region.run(8000 * MS);
     return region;
   }

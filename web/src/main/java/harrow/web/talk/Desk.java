@@ -312,7 +312,8 @@ public final class Desk implements AutoCloseable {
         joinIfOffered(group.group());
       }
     }
-    grants.stream().filter(grant -> !grant.matches(".*[*?].*")).forEach(this::room);
+    // A pattern is no group, and a fleet group holds only what nodes say to each other.
+    grants.stream().filter(grant -> !grant.matches(".*[*?].*|fleet\\..*")).forEach(this::room);
   }
 
   private void joinIfOffered(String group) {
