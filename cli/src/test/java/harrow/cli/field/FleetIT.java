@@ -79,12 +79,8 @@ class FleetIT {
 
       field.heal();
       Job again = desk("hq-2", "fleet --watch --json");
-      awaitPage(
-          again,
-          page ->
-              devices(page, "valley").allMatch(it -> isCurrentIn(it, "evac"))
-                  && devices(page, "")
-                      .noneMatch(it -> it.path("report").path("missing").asInt() > 0));
+      awaitPage(again, page -> devices(page, "valley").allMatch(it -> isCurrentIn(it, "evac")));
+      desk("hq-2", "status --watch").shows("ops +34 of 34");
       assertThat(
               devices(lastPage(again), "valley")
                   .flatMap(it -> it.get("instructions").valueStream()))

@@ -106,8 +106,8 @@ final class Region implements AutoCloseable {
       }
       nowUs = Math.max(nowUs, nextUs);
       if (nowUs > endUs) {
- throw new AssertionError("it did not happen within " + withinUs + " us");
-}
+        throw new AssertionError("it did not happen within " + withinUs + " us");
+      }
       while (!inFlight.isEmpty() && inFlight.peek().atUs <= nowUs) {
         inFlight.remove().work.run();
       }
