@@ -27,7 +27,7 @@ No other message has grown. A presumed will without a key takes one more byte.
 
 ## What it costs
 
-A member counts for how long it has held a join only within its own run. So a leave is also overruled if the members have been restarted since, although they could keep that time on disk. This was seen on three real nodes.
+At first a member counted for how long it had held a join only within its own run, so a leave was also overruled once the members had restarted. That was seen on three real nodes. `HeldTimes` now keeps the time on disk, beside the fingerprint of the registration that it dates. The time for which a member's machine was off still does not count.
 MQTT 3.1.1 has no place for the will's mark.
 
 **Tests.** `UnheardWillTest.onlyAnEarlierRunsWillsArePresumed`, `StoreIT.aWillFiresHoweverItsOwnerEnds`, `GapsTest.aClientThatTheDiskHasLostIsToldOnlyIfItGivesItsPosition` and `OutlastingTest.aLeaveThatARebootHasLeftUndatedGivesWayAndSaysSo`.

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 record LastRequest(boolean joins, long boot, long uptimeUs) {
   /** Each run reads the machine's uptime anew, and Linux rounds that to 10 ms. */
-  private static final long ROUNDING_US = 20 * Agenda.MS;
+  static final long ROUNDING_US = 20 * Agenda.MS;
 
   static LastRequest now(boolean joins, Station station) {
     return new LastRequest(joins, station.boot.id(), uptimeOf(station));

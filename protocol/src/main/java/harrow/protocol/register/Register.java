@@ -64,10 +64,10 @@ final class Register {
 
   final String group;
   final JoinTimes joinTimes;
+  final HeldTimes heldTimes;
   private final Station station;
   private final Map<String, Registration> signed = new LinkedHashMap<>();
   private final Map<String, Sighting> sighted = new LinkedHashMap<>();
-  private final Map<String, Long> arrivedUs = new HashMap<>();
   private Map<String, Integer> changesInPeriod = new HashMap<>();
   private long periodUs = Agenda.LONG_AGO;
   private @Nullable Consumer<String> listener;
@@ -84,6 +84,7 @@ final class Register {
     this.station = station;
     this.group = group;
     joinTimes = new JoinTimes(station);
+    heldTimes = new HeldTimes(station);
   }
 
   /** A membership hears the name of each device whose registration changes. Null ends that. */
@@ -126,7 +127,7 @@ final class Register {
     boolean belonged = belongs(device);
     signed.put(device, registration);
     station.credentials.noteInUse(registration.credential());
-    arrivedUs.put(device, station.nowUs());
+    heldTimes.onArrived(registration);
     sighted.computeIfPresent(device, (_, seen) -> seen.isCoveredBy(registration) ? null : seen);
     digest = null;
     onChanged(device, belonged);
@@ -339,6 +340,9 @@ final class Register {
     for (CredentialName each : revoked) {
       boolean belonged = belongs(each.device());
       held.remove(each.device());
+      if (!signed.containsKey(each.device())) {
+        heldTimes.forget(each.device());
+      }
       belonging += Boolean.compare(belongs(each.device()), belonged);
       discrepancies.add(each.device());
     }
@@ -461,11 +465,6 @@ final class Register {
 
   @Nullable Registration find(String device) {
     return signed.get(device);
-  }
-
-  /** For how long this run has held that device's present registration. */
-  long heldUs(String device) {
-    return station.nowUs() - arrivedUs.getOrDefault(device, station.nowUs());
   }
 
   Collection<Registration> registrations() {

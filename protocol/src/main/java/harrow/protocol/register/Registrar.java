@@ -43,10 +43,11 @@ public final class Registrar implements Service {
   private static final String UNFINISHED = "unfinished";
   private static final String DOUBTS = "doubts";
   private static final String SINCE = "since";
+  private static final String HELD = "held";
   private static final String UPTIME = "uptime";
   private static final String OTHER_VERSIONS = "other-versions";
   private static final List<String> OF_A_GROUP =
-      List.of(SIGNED, SIGHTED, OWED, ENDED, UNFINISHED, DOUBTS, SINCE);
+      List.of(SIGNED, SIGHTED, OWED, ENDED, UNFINISHED, DOUBTS, SINCE, HELD);
 
   /** One group's register, and the version of it that the disk has been given. */
   private final class Kept {
@@ -139,6 +140,9 @@ public final class Registrar implements Service {
     restore(
         table(SINCE, group),
         record -> kept.register.joinTimes.restore(record, kept.register::belongs, uptimes));
+    restore(
+        table(HELD, group),
+        record -> kept.register.heldTimes.restore(record, kept.register::find, uptimes));
     restore(table(ENDED, group), kept.last::restore);
     restore(table(OWED, group), kept.own::restore);
     kept.own.onRestored();
@@ -285,7 +289,7 @@ public final class Registrar implements Service {
         || device.isFlooded()) {
       return false;
     }
-    long heldMs = register.heldUs(device.name()) / Agenda.MS;
+    long heldMs = register.heldTimes.ageUs(device.name()) / Agenda.MS;
     new Noted(register.group, held.encoded(), heldMs).sendTo(device);
     var _ =
         held.isJoin()
@@ -396,6 +400,7 @@ public final class Registrar implements Service {
         tables.put(
             table(SIGHTED, register.group),
             register.sightings().stream().map(Sighting::encoded).toList());
+        tables.put(table(HELD, register.group), register.heldTimes.records());
       }
     }
     if (changed || (uptimes.isDue() && !byGroup.isEmpty())) {

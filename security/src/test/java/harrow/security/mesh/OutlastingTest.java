@@ -268,6 +268,19 @@ class OutlastingTest {
     assertThat(dan.overruled()).containsExactly(GROUP);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLeaveOutlastsARestartOfItsNodeAndOfEveryMember(boolean membersReboot) {
+    Host dan = leaveUnheardFromAnEmptiedDisk(arrive("dan", "far"), 20 * 60 * SECOND);
+    dan.restart(dan.disk());
+    (membersReboot ? first.reboot(first.disk()) : first.restart(first.disk())).join(GROUP);
+    mesh.heal();
+    mesh.runFor(30 * SECOND);
+
+    assertThat(dan.overruled()).isEmpty();
+    assertThat(absenceAt(first).missing()).isEmpty();
+  }
+
   /** The disk would look the same if it were a snapshot from before that join. */
   @Test
   void aLeaveThatARebootHasLeftUndatedGivesWayAndSaysSo() {
@@ -343,12 +356,17 @@ class OutlastingTest {
 
   /** The members hold a join whose number is beyond that of the leave. */
   private Host leaveUnheardFromAnEmptiedDisk(Host dan) {
+    return leaveUnheardFromAnEmptiedDisk(dan, 0);
+  }
+
+  private Host leaveUnheardFromAnEmptiedDisk(Host dan, long afterLastJoinUs) {
     for (int turn = 0; turn < 2; turn++) {
       dan.resign(GROUP);
       mesh.runFor(6 * SECOND);
       dan.join(GROUP);
       settle();
     }
+    mesh.runFor(afterLastJoinUs);
     hosts.remove(dan);
     mesh.split(List.of(dan));
     dan.restart(Memory.EMPTY).resign(GROUP);
