@@ -31,6 +31,9 @@ final class Proximity {
   /** A new link should be judged before the roll call that it leads to. */
   private static final long EAGER_GAP_US = 50 * MS;
 
+  /** A review takes a few microseconds for each link, and so a thousandth of a core at most. */
+  private static final long GAP_PER_LINK_US = 4 * MS;
+
   /** As long as an uplink's limit is remembered (L11). It doubles with each wrong guess. */
   private static final long FIRST_HOLD_DOWN_US = 120 * SECOND;
 
@@ -97,7 +100,7 @@ final class Proximity {
     long gapUs = station.nowUs() - metUs < Promised.SPLIT_US ? EAGER_GAP_US : GAP_US;
     return hasNewVotes
         ? station.agenda.due(reviewedUs + gapUs)
-        : station.nowUs() - reviewedUs >= gapUs;
+        : station.nowUs() - reviewedUs >= Math.max(gapUs, links.all().size() * GAP_PER_LINK_US);
   }
 
   private void review(Link link, Vicinity vicinity, List<Link> untested) {

@@ -6,7 +6,6 @@ import harrow.protocol.frame.NodeFrame.SiteName;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
 import harrow.protocol.roster.Rank;
-import harrow.protocol.station.Promised;
 import harrow.protocol.station.Station;
 import java.util.Comparator;
 
@@ -26,7 +25,6 @@ public final class SiteFinder {
   private static final int NAME_DIGITS = 6;
 
   private static final int RADIX = 32;
-  private static final long SETTLING_US = Promised.SPLIT_US;
 
   private static final Comparator<SiteName> BEST_FIRST =
       Comparator.comparingLong((SiteName site) -> -site.term())
@@ -37,7 +35,6 @@ public final class SiteFinder {
   private final Links links;
   private final String ownName;
   private long term;
-  private long sharedSinceUs = NEVER;
   private long electAgainUs = NEVER;
 
   public SiteFinder(Station station, Links links) {
@@ -56,7 +53,7 @@ public final class SiteFinder {
   public void onDistance(Link link) {
     if (!link.isFar()) {
       mine().sendTo(link);
-    } else if (station.nowUs() - station.dividedUs > SETTLING_US) {
+    } else if (station.nowUs() - station.dividedUs > Station.SITE_SETTLING_US) {
       elect();
     }
   }
@@ -99,9 +96,9 @@ public final class SiteFinder {
     }
     if (station.label().isEmpty() && BEST_FIRST.compare(theirs, mine()) < 0) {
       station.foundIn(theirs.name());
-      sharedSinceUs = theirs.settled() ? station.nowUs() - SETTLING_US : NEVER;
+      station.siteSharedUs = theirs.settled() ? station.nowUs() - Station.SITE_SETTLING_US : NEVER;
     }
-    sharedSinceUs = Math.min(sharedSinceUs, station.nowUs());
+    station.siteSharedUs = Math.min(station.siteSharedUs, station.nowUs());
     if (term != before.term() || !mine().name().equals(before.name())) {
       flood();
     } else if (!agreed && BEST_FIRST.compare(before, theirs) < 0) {
@@ -112,13 +109,12 @@ public final class SiteFinder {
   private void stand(long newTerm) {
     term = newTerm;
     station.dividedUs = station.nowUs();
-    sharedSinceUs = NEVER;
+    station.siteSharedUs = NEVER;
     station.foundIn(ownName);
   }
 
   private SiteName mine() {
-    boolean settled = !station.label().isEmpty() || station.nowUs() - sharedSinceUs >= SETTLING_US;
-    return new SiteName(term, settled, station.contact().site());
+    return new SiteName(term, station.isSiteSettled(), station.contact().site());
   }
 
   private void flood() {

@@ -251,6 +251,15 @@ public sealed interface TreeFrame extends Frame.ForGroup {
     SLOW
   }
 
+  /** Whether more devices are on their way into a subtree, so that a merge would need another. */
+  enum Arrivals {
+    NONE,
+    /** A newcomer's site is starting. */
+    LIKELY,
+    /** A newcomer has attached, and no call would take it in until it is vetted (R7). */
+    SURE
+  }
+
   /**
    * From child to parent, whenever anything but the counts of messages changes.
    *
@@ -272,7 +281,8 @@ public sealed interface TreeFrame extends Frame.ForGroup {
       int size,
       Need need,
       Pace pace,
-      int height)
+      int height,
+      Arrivals arrivals)
       implements TreeFrame {
     /** Of a subtree that is shallow. */
     public Report(
@@ -284,7 +294,7 @@ public sealed interface TreeFrame extends Frame.ForGroup {
         BitSet found,
         int size,
         Need need) {
-      this(group, view, held, covered, departed, found, size, need, Pace.FINE, 0);
+      this(group, view, held, covered, departed, found, size, need, Pace.FINE, 0, Arrivals.NONE);
     }
 
     /** What can be assumed of a subtree of that size while it installs that view. */
@@ -300,6 +310,7 @@ public sealed interface TreeFrame extends Frame.ForGroup {
           && need == other.need
           && pace == other.pace
           && height == other.height
+          && arrivals == other.arrivals
           && covered.equals(other.covered)
           && departed.equals(other.departed)
           && found.equals(other.found);
@@ -315,7 +326,8 @@ public sealed interface TreeFrame extends Frame.ForGroup {
           .number(size)
           .number(Codec.codeOf(need))
           .number(Codec.codeOf(pace))
-          .number(height);
+          .number(height)
+          .number(Codec.codeOf(arrivals));
     }
 
     static Report read(String group, Reader in) {
@@ -330,7 +342,8 @@ public sealed interface TreeFrame extends Frame.ForGroup {
           in.upTo(max + 1),
           in.oneOf(Need.values()),
           in.oneOf(Pace.values()),
-          in.upTo(Place.MAX_DEPTH));
+          in.upTo(Place.MAX_DEPTH),
+          in.oneOf(Arrivals.values()));
     }
   }
 

@@ -6,6 +6,7 @@ import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.protocol.frame.RollCallFrame.Cause;
+import harrow.protocol.frame.TreeFrame.Arrivals;
 import harrow.protocol.frame.TreeFrame.Need;
 import harrow.protocol.frame.TreeFrame.Pace;
 import harrow.protocol.frame.TreeFrame.Report;
@@ -38,6 +39,9 @@ final class Coordinator {
   private static final long GATHER_US = 350 * MS;
   private static final long MAX_GATHER_US = 1200 * MS;
   private static final long FROZEN_GATHER_US = 25 * MS;
+
+  /** For missing members that are known to be on their way. Vetting takes about as long (R7). */
+  private static final long LONGEST_ARRIVAL_US = Promised.HEAL_US / 4;
 
   /** Whoever turns up this soon after a split was on our side all along, and is overdue. */
   private static final long AFTER_SPLIT_US = 4 * SECOND;
@@ -214,12 +218,15 @@ final class Coordinator {
           view.isSequencer() || summary.covered().cardinality() < view.roster().size()
               ? renewal(view)
               : Cause.RETRY;
-      case MERGE ->
-          hasStayed()
-                  && hasGathered(
-                      size >= staying + expected || agenda.nowUs() - splitUs < AFTER_SPLIT_US)
-              ? Cause.MERGE
-              : null;
+      case MERGE -> {
+        boolean isOverdue = agenda.nowUs() - splitUs < AFTER_SPLIT_US;
+        boolean seemsWhole = size >= staying + expected;
+        yield hasStayed()
+                && hasGathered(seemsWhole || isOverdue)
+                && (isOverdue || expected == 0 || !awaitsArrivals(summary, seemsWhole))
+            ? Cause.MERGE
+            : null;
+      }
       case FROZEN -> hasGathered(true) ? Cause.RETRY : null;
     };
   }
@@ -282,6 +289,14 @@ final class Coordinator {
     }
     waryUntilUs = agenda.nowUs() + WARINESS_US;
     return agenda.due(neededSinceUs + PROBATION_US);
+  }
+
+  /** A second merge would have to wait for the first to settle, and stop the group again. */
+  private boolean awaitsArrivals(Report summary, boolean seemsWhole) {
+    // One that moves is counted twice, so a tree may seem whole while a newcomer is being vetted.
+    return (summary.arrivals() == Arrivals.SURE
+            || (summary.arrivals() == Arrivals.LIKELY && !seemsWhole))
+        && !agenda.due(neededSinceUs + LONGEST_ARRIVAL_US);
   }
 
   /** Fragments go on talking while they gather, so waiting for more of them costs little. */

@@ -2,6 +2,7 @@ package harrow.protocol.membership;
 
 import static harrow.protocol.station.Agenda.MS;
 
+import harrow.protocol.frame.TreeFrame.Arrivals;
 import harrow.protocol.frame.TreeFrame.Need;
 import harrow.protocol.frame.TreeFrame.Pace;
 import harrow.protocol.frame.TreeFrame.Place;
@@ -13,6 +14,7 @@ import harrow.protocol.overlay.Tree;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Promised;
+import harrow.protocol.station.Station;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,7 @@ final class Reporter {
   private static final long INSTALL_US = Promised.SPLIT_US / 2;
   private static final long FIRST_REPORT_US = 100 * MS;
 
+  private final Station station;
   private final Agenda agenda;
   private final String group;
   private final Tree tree;
@@ -37,7 +40,7 @@ final class Reporter {
   private boolean carriedOn;
 
   Reporter(
-      Agenda agenda,
+      Station station,
       String group,
       Tree tree,
       Views views,
@@ -48,7 +51,8 @@ final class Reporter {
     this.probation = probation;
     this.muster = muster;
 
-    this.agenda = agenda;
+    this.station = station;
+    agenda = station.agenda;
     this.group = group;
     this.tree = tree;
     this.views = views;
@@ -95,14 +99,17 @@ final class Reporter {
     int height = 0;
     Pace pace = view == null ? Pace.FINE : view.pace(tree.neighbours());
     BitSet found = muster.found();
+    Arrivals arrivals = isFromAStartingSite(view) ? Arrivals.LIKELY : Arrivals.NONE;
     for (Tree.Child child : tree.children()) {
       // R7: a call for an unvetted child would only wait. A joiner calls as soon as it has any.
       boolean vetted = quarantine.admits(child.link);
+      arrivals = greater(arrivals, arrivalsBy(child, vetted, view));
       if (probation.keepsWaiting(child.link) || (view == null && !vetted)) {
         continue;
       }
       Report report = child.report;
-      size += report == null ? 1 : report.size();
+      // A newcomer that has yet to report must not make the root think that all are back.
+      size += report != null ? report.size() : view == null || view.lists(child.link) ? 1 : 0;
       need = vetted ? greater(need, needOf(child, view)) : need;
       height = Math.max(height, heightOver(child, view));
       if (report != null && report.view() == views.id()) {
@@ -116,7 +123,17 @@ final class Reporter {
     size = Math.min(size, Roster.MAX_MEMBERS + 1);
     return view == null
         ? new Report(
-            group, 0, 0, NOBODY, NOBODY, NOBODY, size, greater(need, Need.MERGE), pace, height)
+            group,
+            0,
+            0,
+            NOBODY,
+            NOBODY,
+            NOBODY,
+            size,
+            greater(need, Need.MERGE),
+            pace,
+            height,
+            arrivals)
         : new Report(
             group,
             view.id(),
@@ -127,7 +144,22 @@ final class Reporter {
             size,
             need,
             pace,
-            height);
+            height,
+            arrivals);
+  }
+
+  private boolean isFromAStartingSite(@Nullable View view) {
+    return station.isSiteStarting()
+        && tree.parent() instanceof Tree.Edge parent
+        && (view == null || parent.view != view.id());
+  }
+
+  /** A newcomer reports only once it has vetted this member in turn (R7). */
+  private static Arrivals arrivalsBy(Tree.Child child, boolean vetted, @Nullable View view) {
+    if (child.report instanceof Report report) {
+      return !vetted && report.view() == 0 ? Arrivals.SURE : report.arrivals();
+    }
+    return view != null && view.lists(child.link) ? Arrivals.NONE : Arrivals.LIKELY;
   }
 
   /** A newcomer's word must not make the group wait longer for it. A tall one comes in by parts. */

@@ -107,8 +107,7 @@ final class Seat implements Surroundings {
     echoes = new StopEchoes(station, group, tree, views, farewells);
     traffic = new Traffic(station, tree, views, rekey, farewells);
 
-    reporter =
-        new Reporter(station.agenda, group, tree, views, overlay.muster, probation, quarantine);
+    reporter = new Reporter(station, group, tree, views, overlay.muster, probation, quarantine);
     alarms = new Alarms(station.agenda);
     coordinator = new Coordinator(station, tree, overlay.muster, alarms, knowsPeers);
     unlisted = new Unlisted(station, group, tree, views, farewells);

@@ -50,6 +50,7 @@ public final class Candidacy {
     long rank = rankOf(station.contact(), uplink);
     boolean unfit =
         !station.knowsItsSite()
+            || station.isSiteStarting()
             || (station.label().isEmpty() && station.agenda.level().isStarved());
     provisional = unfit || (provisional && !(wouldDisplace(rank) && hangsFromASilentView()));
     tree.rerank(provisional ? Rank.provisional(rank) : rank, true);

@@ -47,6 +47,7 @@ public final class Briefing {
   private long startUs;
 
   private long nextPollUs;
+  private long redialAfterUs = POLL_GAP_US;
   private boolean owesDial;
 
   /** With no peers to wait for, it is over at once. */
@@ -113,6 +114,7 @@ public final class Briefing {
     }
     nextPollUs = station.nowUs() + POLL_GAP_US;
     awaited.removeIf(this::isDone);
+    redialEarly();
     if (unresolved > 0 && station.agenda.due(startUs + LOOK_UP_US)) {
       unresolved = 0;
     }
@@ -122,6 +124,24 @@ public final class Briefing {
       // A node that has heard nobody has missed no group by waiting.
       station.briefedUs = heard.isEmpty() ? startUs : station.nowUs();
       onEnd.run();
+    }
+  }
+
+  /**
+   * When a site's power returns, half of the first dials reach nodes that are not listening yet. A
+   * repeat costs no public-key work (S4), but a thin uplink has no room for one that is not due.
+   */
+  private void redialEarly() {
+    long waitedUs = station.nowUs() - startUs;
+    if (waitedUs >= redialAfterUs && waitedUs < Agenda.SECOND) {
+      redialAfterUs = 2 * waitedUs;
+      boolean isQuick =
+          heard.stream().anyMatch(Link::isFar)
+              && heard.stream().allMatch(link -> link.minRttUs() < waitedUs / 2)
+              && !links.budget().controller.isLimited();
+      awaited.stream()
+          .filter(peer -> links.at(peer) == null && (isQuick || station.isOnLocalNetwork(peer)))
+          .forEach(links::probe);
     }
   }
 

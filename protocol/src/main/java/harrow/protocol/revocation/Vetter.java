@@ -228,7 +228,7 @@ public final class Vetter implements Service, Vetting {
       return true;
     }
     long awakeUs = slept ? wokeUs : LONG_AGO;
-    List<Address> unheard = unheardBut(device, awakeUs);
+    List<Address> unheard = unheardBut(device, awakeUs, MOST_FAR_REMEMBERED);
     boolean lacksNews =
         !unheard.isEmpty() && (slept || wasLost || mayHaveBeenAway(device, unheard));
     if (!lacksNews && !isNewHere(device, awakeUs)) {
@@ -244,7 +244,10 @@ public final class Vetter implements Service, Vetting {
         askForDigest(link);
       }
     }
-    boolean awaitsReplies = questions.query(unheard, sinceUs);
+    boolean awaitsReplies =
+        questions.query(
+            links.budget().isNarrow() ? unheard : unheardBut(device, awakeUs, Long.MAX_VALUE),
+            sinceUs);
     long countsFromUs =
         Math.min(Math.max(arrivalOf(device, wasLost), awakeUs), sinceUs + FRESH_US) + LAG_US;
     if (!isAnswerComing(device, sinceUs)) {
@@ -281,7 +284,7 @@ public final class Vetter implements Service, Vetting {
   }
 
   /** The peers that are worth asking. */
-  private List<Address> unheardBut(Link device, long awakeUs) {
+  private List<Address> unheardBut(Link device, long awakeUs, long mostFar) {
     Predicate<Address> isOutOfTouch =
         peer -> !station.isAt(peer) && links.at(peer) != device && !isHeard(peer, awakeUs);
     Predicate<Address> hasNotAgreed =
@@ -296,7 +299,7 @@ public final class Vetter implements Service, Vetting {
             byNearness.getOrDefault(false, List.of()).stream()
                 .limit(links.budget().isNarrow() ? MOST_FAR_IF_NARROW : Long.MAX_VALUE)
                 .filter(hasNotAgreed)
-                .limit(MOST_FAR_REMEMBERED))
+                .limit(mostFar))
         .flatMap(peers -> peers)
         .filter(hasNotAgreed)
         .distinct()

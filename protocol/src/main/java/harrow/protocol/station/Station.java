@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What all parts of one node share: who it is, what time it is, and its ways to the world. */
 public final class Station {
+  public static final long SITE_SETTLING_US = Promised.SPLIT_US;
+
   /** A handshake, a probe and an exchange of names take this many cycles at the two ends (D5). */
   private static final int ELECTION_CYCLES = 8;
 
@@ -40,6 +42,9 @@ public final class Station {
   public final PairKeys pairKeys = new PairKeys(this);
   public final SigningBudget signing;
   public final Occupancy occupancy;
+
+  /** Since when a near peer has shared its site's name. */
+  public long siteSharedUs = Agenda.NEVER;
 
   /** L20: the checks of registrations without leisure, which take a five-hundredth of a core. */
   public final TokenBucket trickle = new TokenBucket(25, 25);
@@ -134,6 +139,16 @@ public final class Station {
   public boolean knowsItsSite() {
     long electionUs = ELECTION_CYCLES * agenda.level().cycleUs();
     return !label.isEmpty() || nowUs() - renamedUs >= electionUs;
+  }
+
+  /** Whether it has near peers, and they and it have only just begun to elect their site's name. */
+  public boolean isSiteStarting() {
+    return label.isEmpty() && siteSharedUs != Agenda.NEVER && !isSiteSettled();
+  }
+
+  /** D5: whether it has a label, or its site's name has been shared for a while. */
+  public boolean isSiteSettled() {
+    return !label.isEmpty() || nowUs() - siteSharedUs >= SITE_SETTLING_US;
   }
 
   /** A node without a label has found that it belongs to that site. */

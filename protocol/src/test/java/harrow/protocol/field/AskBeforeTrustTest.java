@@ -18,7 +18,6 @@ import harrow.protocol.frame.RollCallFrame;
 import harrow.protocol.frame.StoreFrame;
 import harrow.protocol.frame.TreeFrame;
 import harrow.protocol.frame.TreeFrame.Need;
-import harrow.protocol.frame.TreeFrame.Pace;
 import harrow.protocol.frame.TreeFrame.Report;
 import harrow.protocol.station.Promised;
 import harrow.protocol.wire.Reader;
@@ -220,7 +219,7 @@ class AskBeforeTrustTest {
         });
     BitSet nobody = new BitSet();
     ben.say(eve, new TreeFrame.Attach(GROUP));
-    ben.say(eve, new Report(GROUP, 0, 0, nobody, nobody, nobody, 1, Need.MERGE, Pace.FINE, 0));
+    ben.say(eve, new Report(GROUP, 0, 0, nobody, nobody, nobody, 1, Need.MERGE));
     field.run(LAG_US);
 
     assertThat(told).as("ben is called").noneMatch(RollCallFrame.class::isInstance);
