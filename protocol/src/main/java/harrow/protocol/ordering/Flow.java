@@ -330,6 +330,7 @@ final class Flow {
 
   /** V3: once it has answered a call, the sequencer never numbers again. */
   void stopNumbering() {
+    sampler.onEnded(station.nowUs());
     numbering = null;
   }
 

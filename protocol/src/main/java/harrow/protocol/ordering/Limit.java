@@ -87,6 +87,7 @@ final class Limit {
 
   private long measuredUs = LONG_AGO;
   private long lateUs = LONG_AGO;
+  private long overrunUs = LONG_AGO;
   private long queuedUs = LONG_AGO;
   private long urgentUs = LONG_AGO;
   private long paidUpUs = LONG_AGO;
@@ -135,6 +136,17 @@ final class Limit {
           path.ample
               ? weightPerSecond
               : Math.min(weightPerSecond, 2.0 * weightAt(allowed) * SECOND / horizonUs()));
+    }
+  }
+
+  /**
+   * A view has ended with an entry unacknowledged for that long. If that is late, its flush will be
+   * too, and the next views must leave less to flush.
+   */
+  void onViewEnded(long delayUs, double allowed) {
+    if (delayUs > horizonUs()) {
+      onSample(0, delayUs, allowed);
+      overrunUs = delayUs > AMPLE_HORIZON_US ? agenda.nowUs() : overrunUs;
     }
   }
 
@@ -270,9 +282,8 @@ final class Limit {
       return Math.min(congestedUs, Math.max(Promised.FADE_US, 2 * stallUs) + 2 * path.roundTripUs);
     }
     long calmUs = 3 * Promised.FADE_US + 4 * path.roundTripUs;
-    return path.congested
-        ? congestedUs
-        : path.ample && !isRecent(urgentUs) ? Math.max(calmUs, AMPLE_HORIZON_US) : calmUs;
+    boolean isPatient = path.ample && !isRecent(urgentUs) && !isRecent(overrunUs);
+    return path.congested ? congestedUs : isPatient ? Math.max(calmUs, AMPLE_HORIZON_US) : calmUs;
   }
 
   private boolean isRecent(long thenUs) {

@@ -71,6 +71,17 @@ final class RateSampler {
     return marks.isEmpty() ? 0 : nowUs - marks.element().atUs;
   }
 
+  /**
+   * The view is numbered no further, so no sample will end. One that is late already counts, or a
+   * group whose views end sooner than its slowest member answers would never learn of that member.
+   */
+  void onEnded(long nowUs) {
+    if (marks.peek() instanceof Mark oldest) {
+      limit.onViewEnded(nowUs - oldest.atUs, oldest.allowed);
+    }
+    marks.clear();
+  }
+
   void onNumbered(long nowUs) {
     if (marks.isEmpty()
         || (nowUs - marks.getLast().atUs >= SPACING_US && marks.size() < MAX_MARKS)) {

@@ -184,6 +184,33 @@ class LimitTest {
     assertThat(log.end() - stable).as("ahead of what is stable").isLessThan(1300);
   }
 
+  /** Its slowest member is still flushing, and has acknowledged nothing in this view. */
+  @Test
+  void aViewThatEndsOverdueLeavesTheNextOneLess() {
+    limit.setPath(new Limit.Path(50 * MS, 1_000_000, Limit.CAUTIOUS_RATE, true, false));
+    poll(0, 0);
+    long first = limit.weight();
+
+    agenda.moveTo(6 * SECOND);
+    sampler.onEnded(agenda.nowUs());
+    limit.onNewView();
+
+    assertThat(limit.weight()).isLessThan(first / 2);
+  }
+
+  @Test
+  void oneThatAPromptVerdictEndsLeavesItAll() {
+    limit.setPath(AMPLE);
+    poll(0, 0);
+    long first = limit.weight();
+
+    agenda.moveTo(2 * SECOND);
+    sampler.onEnded(agenda.nowUs());
+    limit.onNewView();
+
+    assertThat(limit.weight()).isEqualTo(first);
+  }
+
   private void poll(long nowUs, long stable) {
     agenda.moveTo(nowUs);
     log.dropUpTo(stable);
