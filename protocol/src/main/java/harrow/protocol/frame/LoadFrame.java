@@ -42,7 +42,7 @@ public sealed interface LoadFrame extends Frame.ForGroup {
   }
 
   /**
-   * To a child: the tree should be so wide.
+   * To a child: the tree should be so wide. To a new parent: I was told otherwise than you assume.
    *
    * @param shares how busy the site's forwarders are; none if all are at ease, or it is far
    */

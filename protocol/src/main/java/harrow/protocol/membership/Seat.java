@@ -320,6 +320,7 @@ final class Seat implements Surroundings {
     Shape shape = new Shape(view.roster(), view.me());
     overlay.reshape(view.id(), view.roster(), shape);
     List<Member> lost = past.onInstalled(succession, shape);
+    candidacy.onInstalled(view.roster(), lost);
     attendance.onInstalled();
     alarms.clear();
     bottlenecks.restartClocks();

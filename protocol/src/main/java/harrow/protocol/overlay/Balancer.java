@@ -101,6 +101,20 @@ public final class Balancer {
     for (Tree.Child child : tree.children()) {
       tell(child);
     }
+    if (tree.parent() instanceof Tree.Edge parent && !parent.knowsPlacing && parent.view == view) {
+      askIfPlaced(parent);
+    }
+  }
+
+  /**
+   * A parent takes a new child to be wide and at ease, and so says nothing if it is too. One that
+   * comes with other beliefs must say so, or it would keep them.
+   */
+  private void askIfPlaced(Tree.Edge parent) {
+    parent.knowsPlacing = true;
+    if (fan != Fan.WIDE || !(isInSite(parent.link) ? loads : above).equals(Loads.NONE)) {
+      new Placing(tree.group(), view, fan, List.of()).sendTo(parent.link);
+    }
   }
 
   private void speak(Shape current, int percent) {
@@ -140,7 +154,7 @@ public final class Balancer {
     // On a thin uplink one parent must plan and pace all the far copies (O10).
     boolean mayMove = isInSite(child.link) || station.nowUs() - slackUs < Promised.HEAL_US;
     Loads theirs = mayMove ? loads : Loads.NONE;
-    if (child.fan != fan || !child.loads.equals(theirs)) {
+    if (child.fan != fan || !theirs.equals(child.loads)) {
       child.fan = fan;
       child.loads = theirs;
       List<Placing.Share> shares = new ArrayList<>();
@@ -168,9 +182,14 @@ public final class Balancer {
 
   /** Likewise. */
   public void onPlacing(Link from, Placing placing) {
-    if (shape == null || placing.view() != view || tree.edge(from) == null) {
+    if (tree.child(from) instanceof Tree.Child child) {
+      child.loads = null;
       return;
     }
+    if (shape == null || placing.view() != view || !(tree.edge(from) instanceof Tree.Edge edge)) {
+      return;
+    }
+    edge.knowsPlacing = true;
     Map<String, Integer> percents = new HashMap<>();
     for (Placing.Share share : placing.shares()) {
       if (share.place() < roster.size()) {

@@ -4,19 +4,23 @@ import static java.util.Objects.requireNonNullElse;
 
 import harrow.protocol.frame.TreeFrame.Lead;
 import harrow.protocol.roster.Machine;
+import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Rank;
+import harrow.protocol.roster.Roster;
 import harrow.protocol.roster.UplinkClass;
 import harrow.protocol.station.Contact;
 import harrow.protocol.station.Promised;
 import harrow.protocol.station.Station;
 import java.util.Comparator;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The rank for which a member stands if it has no label, and joined under pressure (T1). It is slow
  * to find its site, and its former ranks linger in greetings. It would also be a slow root, just
- * when more views are due. So it takes over only a group that is silent.
+ * when more views are due. So it takes over only a group that is silent. One that is starved (T13)
+ * or whose link flaps (T16) stands aside as well.
  */
 public final class Candidacy {
   /** The worst of so many names nearly always ranks below every real site. */
@@ -34,6 +38,8 @@ public final class Candidacy {
 
   /** Whether it stands aside alone, so that nobody's messages go through its full processor. */
   private boolean relieved;
+
+  private final Flaps flaps = new Flaps();
 
   // What it gave as its site in its last answer, and what that was called then.
   private @Nullable String listedSite;
@@ -56,13 +62,18 @@ public final class Candidacy {
     tree.rerank(provisional ? Rank.provisional(rank) : rank, true);
   }
 
+  /** That view has been installed, without those members, who did not leave. */
+  public void onInstalled(Roster roster, List<Member> lost) {
+    flaps.onView(station.nowUs(), roster, lost);
+  }
+
   /**
    * How to be listed in the next view. A root that moved only because a site has a new name would
    * cost a second view, for which no deadline has time. So one that would displace the root stands
    * aside: it gives its site an alias that ranks last, and its neighbours choose the same. A root
    * that would fall takes an alias that ranks as it did.
    *
-   * @param inUse whether the group has carried a message. If not, a starved root is not worth a
+   * @param inUse whether the group has carried a message. If not, a better root is not worth a
    *     second view
    */
   public Contact listedAs(Contact contact, UplinkClass uplink, boolean inUse) {
@@ -79,6 +90,8 @@ public final class Candidacy {
           wasRelieved
               ? former
               : worstAlias(contact.inSite(contact.name()), uplink, NAMES_TRIED, Long.MAX_VALUE);
+    } else if (inUse && flaps.areRecent(station.nowUs())) {
+      listed = worstAlias(contact, uplink, NAMES_TRIED, Long.MAX_VALUE);
     } else if ((provisional || renamed) && wouldDisplace(rank)) {
       // A better class of uplink is meant to move the root.
       Contact aside = worstAlias(contact, uplink, NAMES_TRIED, Long.MAX_VALUE);

@@ -37,6 +37,9 @@ public final class Tree {
 
     boolean declined;
 
+    /** Whether it knows what this member believes of the tree's shape (T13). */
+    boolean knowsPlacing;
+
     /** The view that it is known to be in, or 0. */
     public long view;
 
@@ -101,7 +104,8 @@ public final class Tree {
     /** What it has been told of the tree's shape (T13). */
     Fan fan = Fan.WIDE;
 
-    Loads loads = Loads.NONE;
+    /** Null if it has said that it goes by what another parent told it. */
+    @Nullable Loads loads = Loads.NONE;
 
     /** When it last said that it was starved (L20). */
     long starvedUs = Agenda.LONG_AGO;

@@ -142,6 +142,22 @@ class BalancerTest {
     assertThat(root.children()).hasSize(10);
   }
 
+  /** It is cut off in a surge, and comes back after the others have widened their tree. */
+  @Test
+  void aMemberThatComesFromANarrowTreeTakesTheShapeOfItsNewOne() {
+    camp.nodes.forEach(node -> node.work(40, 5 * SECOND));
+    surge(camp, 5);
+    Camp.Node last = camp.nodes.getLast();
+    assertThat(last.parent).isNotEqualTo(root);
+
+    camp.network.pause(last.contact.address());
+    camp.network.run(40 * SECOND);
+    camp.network.heal();
+    camp.chat(10 * SECOND);
+
+    assertThat(root.children()).hasSize(11);
+  }
+
   @Test
   void itStaysFlatWhileItsRootIsAtEase() {
     surge(camp, 5);
