@@ -55,6 +55,11 @@ public final class Balancer {
   private boolean stale;
 
   private @Nullable Member ideal;
+
+  /** How busy this machine last was, and whether that has made it take its copy from another. */
+  private int percent = Occupancy.AT_EASE;
+
+  private boolean relieved;
   private double moves;
   private long choseUs;
   private long slackUs = LONG_AGO;
@@ -87,13 +92,15 @@ public final class Balancer {
       return;
     }
     slackUs = hasSlack ? station.nowUs() : slackUs;
-    int percent = station.occupancy.percent();
+    int before = percent;
+    percent = station.occupancy.percent();
+    stale |= percent != before && mayNeedRelief();
     Fan wanted = heaviness.fanAfter(fan, messages, weight, hasSlack);
     if (tree.isRoot() && wanted != fan) {
       adopt(shape, wanted, loads);
     }
     if (station.nowUs() - spokeUs >= PERIOD_US) {
-      speak(shape, percent);
+      speak(shape);
     }
     if (stale) {
       reconsider(shape);
@@ -117,7 +124,7 @@ public final class Balancer {
     }
   }
 
-  private void speak(Shape current, int percent) {
+  private void speak(Shape current) {
     Member me = current.me();
     boolean misjudged = percent != loads.percentOf(me) && forwarders.contains(me);
     if (parentInSite() instanceof Link parent) {
@@ -222,9 +229,16 @@ public final class Balancer {
     moves *= StrictMath.exp((double) (choseUs - station.nowUs()) / MOVES_MEMORY_US);
     choseUs = station.nowUs();
     Loads relevant = current.isHead() ? above : loads;
+    Loyalty loyalty = new Loyalty(ideal, moves);
+    Member relief = mayNeedRelief() ? current.relief(fan, loads, percent, loyalty) : null;
+    relieved = relief != null;
     // Where all are at ease a move costs nothing, so the tree goes back to its best shape.
-    Loyalty loyalty = relevant.equals(Loads.NONE) ? Loyalty.NONE : new Loyalty(ideal, moves);
-    ideal = current.parent(fan, relevant, loyalty);
+    loyalty = relevant.equals(Loads.NONE) ? Loyalty.NONE : loyalty;
+    ideal = relief != null ? relief : current.parent(fan, relevant, loyalty);
     return ideal;
+  }
+
+  private boolean mayNeedRelief() {
+    return percent > (relieved ? Occupancy.AT_EASE : Shape.FULL_PERCENT);
   }
 }

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongBinaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Deals a {@link Housing}'s leaders out among a few of them, its forwarders (T13). It is weighted
@@ -156,7 +157,32 @@ final class Dealer {
     return parentOfLeaf(ranked.get(place), loyalty).member;
   }
 
-  /** The same for the head of another site, which hangs from this one. It takes nobody's place. */
+  /**
+   * Who should feed that mate in its leader's place, now that their machine is so busy, if anybody.
+   * It takes nobody's place, since only the mate knows that figure.
+   */
+  @Nullable Member reliefFor(Member mate, int percent, Loyalty loyalty) {
+    if (!(housing.leaderOf(mate) instanceof Member leader)) {
+      return null;
+    }
+    placeForwardersBefore(ranked.size());
+    Member best = null;
+    double least = priceAt(percent) * loyalty.discountFor(leader);
+    for (Forwarder each : placed) {
+      double theirs = priceAt(loads.percentOf(each.member)) * (1 + 2 * draw(mate.rank(), each));
+      double cost = (priceAt(Shape.FULL_PERCENT) + theirs) * loyalty.discountFor(each.member);
+      if (cost < least && each.member.machine().tag() != mate.machine().tag()) {
+        least = cost;
+        best = each.member;
+      }
+    }
+    return best;
+  }
+
+  /**
+   * The same as for a forwarder, for the head of another site, which hangs from this one. It takes
+   * nobody's place.
+   */
   Member parentOfGuest(Member guest, Loyalty loyalty) {
     placeForwardersBefore(ranked.size());
     return parentOfForwarder(guest, loyalty, true).member;
@@ -216,13 +242,15 @@ final class Dealer {
     return (affinity.applyAsLong(child, parent.member.rank()) >>> 11) * 0x1p-53;
   }
 
-  /** As in a queue, the last points of room count for much more than the first. */
   private double priceOf(Member member) {
-    double strain = Math.max(0, loads.percentOf(member) - Occupancy.AT_EASE);
     int grades = member.machine().grade() - ranked.getFirst().machine().grade();
-    return StrictMath.pow(
-        2,
-        strain * strain / SQUARED_POINTS_A_DOUBLING
-            + DOUBLINGS_A_GRADE * Math.min(grades, GRADES_APART));
+    return priceAt(loads.percentOf(member))
+        * StrictMath.pow(2, DOUBLINGS_A_GRADE * Math.min(grades, GRADES_APART));
+  }
+
+  /** As in a queue, the last points of room count for much more than the first. */
+  private static double priceAt(int percent) {
+    double strain = Math.max(0, percent - Occupancy.AT_EASE);
+    return StrictMath.pow(2, strain * strain / SQUARED_POINTS_A_DOUBLING);
   }
 }

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * moves almost no other.
  */
 public final class Shape {
+  /** Up to here a machine has the room to feed itself, and to catch up after a fault. */
+  public static final int FULL_PERCENT = 78;
+
   /** A level costs a round trip in every view change, and a child costs its parent an exchange. */
   private static final int MAX_FAN = 30;
 
@@ -57,6 +60,17 @@ public final class Shape {
     return Rank.sameSite(roster.get(me - 1).rank(), root().rank())
         ? root()
         : dealer.parentOfGuest(me(), loyalty);
+  }
+
+  /**
+   * A forwarder to hang from in place of the leader, if this machine is too busy to feed itself.
+   */
+  public @Nullable Member relief(Fan fan, Loads loads, int percent, Loyalty loyalty) {
+    List<Member> site = siteOf(me());
+    // The head's successor must be the first to miss it (T5).
+    return isHead() || site.get(1).equals(me())
+        ? null
+        : dealerOf(site, fan, loads).reliefFor(me(), percent, loyalty);
   }
 
   public boolean isHead() {

@@ -8,6 +8,7 @@ import harrow.protocol.Engine;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Payload;
+import harrow.protocol.api.Processors;
 import harrow.protocol.api.Send;
 import harrow.protocol.congestion.UplinkRate;
 import harrow.protocol.frame.Frame;
@@ -125,6 +126,9 @@ final class Camp {
     boolean foundGroupFull;
     boolean clientReads = true;
 
+    /** What it reads of its machine. */
+    Processors processors = Processors.UNKNOWN;
+
     private Node(Contact contact, List<Address> peers, UplinkRate uplink) {
       super(Camp.this.network, "", contact.address());
       this.contact = contact;
@@ -138,6 +142,11 @@ final class Camp {
               0,
               uplink);
       boot(settings, Entropy.seeded(entropy.nextLong()));
+    }
+
+    @Override
+    public Processors processors() {
+      return processors;
     }
 
     void join() {

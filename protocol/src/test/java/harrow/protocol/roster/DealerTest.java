@@ -80,6 +80,16 @@ class DealerTest {
         .hasSizeLessThan(5);
   }
 
+  @ParameterizedTest
+  @CsvSource({"75, 30, false", "95, 60, true", "95, 95, false"})
+  void onlyAFullMachineTakesFurtherCopiesAndOnlyFromOneWithRoom(int own, int others, boolean does) {
+    Shape mate = new Shape(valley, valley.size() - 1);
+    Loads loads = busy(valley, others);
+    Member leader = mate.parent(Fan.WIDE, loads, Loyalty.NONE);
+
+    assertThat(mate.relief(Fan.WIDE, loads, own, new Loyalty(leader, 0)) != null).isEqualTo(does);
+  }
+
   @Test
   void aForwarderThatGetsBusierLosesChildrenAndNobodyElseMoves() {
     Roster roster = Roster.of(Crowd.of(1, 24));
