@@ -1,5 +1,6 @@
 package harrow.protocol.link;
 
+import java.util.BitSet;
 import static harrow.protocol.station.Agenda.LONG_AGO;
 import static harrow.protocol.station.Agenda.NEVER;
 
@@ -24,6 +25,9 @@ final class ActiveLinks {
   private long[] dueUs = new long[16];
 
   private long earliestUs = LONG_AGO;
+
+  /** The slots whose links were far at their last poll. */
+  private final BitSet far = new BitSet();
 
   ActiveLinks(Agenda agenda) {
     this.agenda = agenda;
@@ -54,6 +58,12 @@ final class ActiveLinks {
     }
   }
 
+  void touchFar() {
+    for (int slot = far.nextSetBit(0); slot >= 0; slot = far.nextSetBit(slot + 1)) {
+      touch(bySlot.get(slot));
+    }
+  }
+
   /** The links of this poll. The list grows whenever another is touched. */
   List<Link> due() {
     return due;
@@ -67,6 +77,7 @@ final class ActiveLinks {
       boolean goesOn = link.poller.finish();
       link.isDue = false;
       if (goesOn) {
+far.set(link.slot, link.isFar());
         dueUs[link.slot] = Math.min(link.askedUs, agenda.turnDueUs());
       } else {
         remove(link);
@@ -86,8 +97,10 @@ final class ActiveLinks {
     if (last != link) {
       bySlot.set(link.slot, last);
       dueUs[link.slot] = dueUs[last.slot];
-      last.slot = link.slot;
-    }
+      far.set(link.slot, far.get(last.slot));
+last.slot = link.slot;
+}
+far.clear(bySlot.size());
     link.slot = NO_SLOT;
   }
 }

@@ -72,7 +72,7 @@ public final class Links {
 
   /**
    * A link's timeouts also follow what the other links have seen. So all are polled this often, and
-   * every tick while the uplink is limited or some far link is silent.
+   * the far ones every tick while the uplink is limited or some far link is silent.
    */
   private static final long REVIEW_US = Promised.FADE_US / 2;
 
@@ -109,7 +109,8 @@ public final class Links {
   private long corroboratedUs = LONG_AGO;
   private long sweptUs = LONG_AGO;
   private long reviewedUs = LONG_AGO;
-  private boolean reviewing;
+  private long reviewedFarUs = LONG_AGO;
+  private boolean reviewsFar;
 
   public Links(Station station, Listener listener) {
     this.station = station;
@@ -296,10 +297,16 @@ public final class Links {
   public void judge() {
     uplink.budget.refill(station.nowUs());
     long nowUs = station.nowUs();
-    reviewing = stirred || nowUs - reviewedUs >= (uplink.isStrained() ? Agenda.TICK_US : REVIEW_US);
-    reviewedUs = reviewing ? nowUs : reviewedUs;
-    active.touchDueBy(reviewing ? Agenda.NEVER : nowUs);
-    // The listener may wake further links, so the list can grow under us.
+    boolean reviewsAll = stirred || nowUs - reviewedUs >= REVIEW_US;
+    reviewsFar = reviewsAll || (uplink.isStrained() && nowUs - reviewedFarUs >= Agenda.TICK_US);
+    reviewedUs = reviewsAll ? nowUs : reviewedUs;
+    active.touchDueBy(reviewsAll ? Agenda.NEVER : nowUs);
+    if (reviewsFar) {
+      reviewedFarUs = nowUs;
+      active.touchFar();
+    }
+
+  // The listener may wake further links, so the list can grow under us.
     List<Link> due = active.due();
     for (int i = 0; i < due.size(); i++) {
       due.get(i).poller.judge();
@@ -316,7 +323,7 @@ public final class Links {
 
   public void flush() {
     stirred = false;
-    scheduler.send(active.due(), reviewing);
+    scheduler.send(active.due(), reviewsFar);
     memory.count(active.due());
     active.finish();
     scheduler.keepRefusedIn(active);

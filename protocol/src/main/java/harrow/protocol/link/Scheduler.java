@@ -46,7 +46,7 @@ final class Scheduler {
   /**
    * Sends what those links have, as far as the budget goes.
    *
-   * @param all whether they are all the active links, and so can be counted
+   * @param all whether they include all the active far links, and so can be counted
    */
   void send(List<Link> due, boolean all) {
     int busy = 0;

@@ -80,7 +80,7 @@ final class Uplink {
   }
 
   /**
-   * Whenever all links are polled: how many links have lately sent, and how many wait for an
+   * Whenever all far links are polled: how many links have lately sent, and how many wait for an
    * overdue answer.
    */
   void count(int busy, int silent) {
