@@ -1,5 +1,8 @@
 package harrow.protocol.ordering;
 
+import harrow.protocol.station.Station;
+import harrow.protocol.station.Occupancy;
+import harrow.protocol.station.Load;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Level;
 
@@ -18,11 +21,13 @@ final class Rounds {
   private static final int FULL_WEIGHT = Envelopes.PIECE_BYTES;
 
   private final Agenda agenda;
+private final Load load;
   private final Followers followers;
   private long endedUs = Agenda.LONG_AGO;
 
-  Rounds(Agenda agenda, Followers followers) {
-    this.agenda = agenda;
+  Rounds(Station station, Followers followers) {
+agenda = station.agenda;
+load = station.load;
     this.followers = followers;
   }
 
@@ -40,8 +45,14 @@ final class Rounds {
     return weight > 0
         && weight < FULL_WEIGHT
         && !sequencer.hasUrgent()
-        && (agenda.level() != Level.IDLE
-            || followers.anyLink(link -> link.peerLevel() != Level.IDLE))
+        && isTimeDear()
         && !agenda.due(endedUs + Math.min(spanUs, LONGEST_US));
+  }
+
+  /** Forwarders hardly rest even then, so the levels alone would seldom show it. */
+  private boolean isTimeDear() {
+    return load.machinePercent() > Occupancy.AT_EASE
+        || agenda.level() != Level.IDLE
+        || followers.anyLink(link -> link.peerLevel() != Level.IDLE);
   }
 }

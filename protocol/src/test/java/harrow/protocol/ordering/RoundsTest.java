@@ -27,7 +27,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** O20, in a group of two sites whose round trip is 120 ms. The sequencer itself has room. */
+/** O20, in a group of two sites whose round trip is 120 ms.  */
 class RoundsTest {
   private static final String GROUP = "ops";
   private static final long STEP_US = 10 * MS;
@@ -80,7 +80,14 @@ class RoundsTest {
   }
 
   @Test
-  void urgentAndLongMessagesDoNotWaitForTheRound() {
+  void soIsAnyChildOfASequencerWhoseMachineIsHalfBusy() {
+    sequencer.machineBusy = 0.5;
+    talk(5 * SECOND);
+
+    assertThat(roundsIn(2 * SECOND)).isBetween(19L, 21L);
+  }
+
+  @Test void urgentAndLongMessagesDoNotWaitForTheRound() {
     pressChild();
 
     for (int i = 0; i < 10; i++) {
@@ -138,7 +145,8 @@ class RoundsTest {
 
   private final class Member extends Node {
     boolean isPressed;
-    long heardUs;
+    double machineBusy;
+long heardUs;
 
     Member(Address address) {
       super(RoundsTest.this.network, "", address);
@@ -146,7 +154,7 @@ class RoundsTest {
 
     @Override
     public Processors processors() {
-      return new Processors(0, true, 1, 1, isPressed ? 1 : 0);
+      return new Processors(0, true, 1, 1, isPressed ? 1 : machineBusy);
     }
 
     @Override
