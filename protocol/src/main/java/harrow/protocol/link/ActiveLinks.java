@@ -1,12 +1,12 @@
 package harrow.protocol.link;
 
-import java.util.BitSet;
 import static harrow.protocol.station.Agenda.LONG_AGO;
 import static harrow.protocol.station.Agenda.NEVER;
 
 import harrow.protocol.station.Agenda;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -77,7 +77,7 @@ final class ActiveLinks {
       boolean goesOn = link.poller.finish();
       link.isDue = false;
       if (goesOn) {
-far.set(link.slot, link.isFar());
+        far.set(link.slot, link.isFar());
         dueUs[link.slot] = Math.min(link.askedUs, agenda.turnDueUs());
       } else {
         remove(link);
@@ -98,9 +98,9 @@ far.set(link.slot, link.isFar());
       bySlot.set(link.slot, last);
       dueUs[link.slot] = dueUs[last.slot];
       far.set(link.slot, far.get(last.slot));
-last.slot = link.slot;
-}
-far.clear(bySlot.size());
+      last.slot = link.slot;
+    }
+    far.clear(bySlot.size());
     link.slot = NO_SLOT;
   }
 }

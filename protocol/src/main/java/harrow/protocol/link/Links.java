@@ -306,7 +306,7 @@ public final class Links {
       active.touchFar();
     }
 
-  // The listener may wake further links, so the list can grow under us.
+    // The listener may wake further links, so the list can grow under us.
     List<Link> due = active.due();
     for (int i = 0; i < due.size(); i++) {
       due.get(i).poller.judge();

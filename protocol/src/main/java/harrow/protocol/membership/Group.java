@@ -60,15 +60,18 @@ public final class Group {
   private final Seat seat;
   private final Observer observer;
   private long steerUs = LONG_AGO;
-  private long steeredUs;
+
+  /** From when it is looked over. That is no reason for a poll. */
+  private long reviewUs = LONG_AGO;
+
   private long credentialsSeen;
   private long passUs = NEVER;
 
   /** Whether it waits for room, which any input may bring. */
   private boolean blocked;
 
-  /** Whether messages have been delivered that need no more of a turn than to be acknowledged. */
-  private boolean hasListened;
+  /** Whether frames have come that need no more of a turn than an acknowledgement. */
+  private boolean acknowledges;
 
   /** What the last whole turn found. Nothing changes it without asking for another. */
   private boolean holdsSends;
@@ -139,8 +142,8 @@ public final class Group {
   /** Returns whether the frame was for a view of this group. */
   public boolean receive(Link from, StreamFrame frame) {
     boolean ours = departure == null && seat.receive(from, frame);
-    if (ours && !holdsSends && seat.onlyListens()) {
-      hasListened = true;
+    if (ours && !holdsSends && !seat.needsPass()) {
+      acknowledges = true;
     } else if (ours) {
       passUs = LONG_AGO;
       steerUs = seat.isFlushing() ? LONG_AGO : steerUs;
@@ -260,7 +263,7 @@ public final class Group {
 
   /** Whether it needs a turn in this poll. If not, there will be a poll when it does. */
   public boolean isDue() {
-    return hasWork() || hasListened;
+    return hasWork() || acknowledges;
   }
 
   private boolean hasWork() {
@@ -272,7 +275,7 @@ public final class Group {
     return links.isStirred()
         || leaveUs != NEVER
         || credentialsSeen != station.credentials.arrivals()
-        || Math.floorDiv(station.nowUs(), STEER_US) != Math.floorDiv(steeredUs, STEER_US)
+        || station.nowUs() >= reviewUs
         || station.agenda.due(steerUs);
   }
 
@@ -288,7 +291,7 @@ public final class Group {
     } else {
       seat.acknowledge();
     }
-    hasListened = false;
+    acknowledges = false;
     blocked = station.agenda.retries() > retries;
     station.agenda.onGroupTurn(spanUs, descendants);
     return lives;
@@ -304,10 +307,11 @@ public final class Group {
     agenda.beginTurn();
     if (steers) {
       credentialsSeen = station.credentials.arrivals();
-      steeredUs = agenda.nowUs();
+
       passUs = NEVER;
       lives = pollAll();
       steerUs = agenda.turnDueUs();
+      reviewUs = (Math.floorDiv(agenda.nowUs(), STEER_US) + 1) * STEER_US;
     } else {
       releaseHeld();
       seat.pass();

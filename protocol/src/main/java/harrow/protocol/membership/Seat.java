@@ -457,11 +457,11 @@ final class Seat implements Surroundings {
     }
   }
 
-  boolean onlyListens() {
-    return traffic.onlyListens();
+  boolean needsPass() {
+    return traffic.needsPass();
   }
 
-  /** All of a pass, while this member {@link #onlyListens}. */
+  /** All that is left of a pass unless this member {@link #needsPass}. */
   void acknowledge() {
     if (views.current() instanceof View view) {
       reporter.acknowledge(tree.parent(), view);

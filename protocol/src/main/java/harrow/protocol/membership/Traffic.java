@@ -33,8 +33,8 @@ final class Traffic {
   private boolean earlyOverdrawn;
   private long satedView;
 
-  /** The view in which this member only listened at its last pass, if it had no other work. */
-  private @Nullable View listened;
+  /** The open view, if the last pass found no other, and the way to the root sure. */
+  private @Nullable View calm;
 
   Traffic(Station station, Tree tree, Views views, Rekey rekey, Farewells farewells) {
     this.station = station;
@@ -56,13 +56,13 @@ final class Traffic {
 
     if (view != null && view.id() != satedView) {
       Tree.Edge edge = tree.edge(from);
-      listened = view == listened && edge != null ? view : null;
+      calm = view == calm ? view : null;
       view.receive(from, frame, edge != null);
       if (edge != null && frame instanceof StreamFrame.Ordered run) {
         edge.hasSent(run);
       }
     } else if (view != null) {
-      listened = null;
+      calm = null;
       view.drop(from, frame, tree.edge(from) != null);
     }
     return view != null;
@@ -199,13 +199,14 @@ final class Traffic {
             && views.previous() == null
             && !rekey.isUnderWay()
             && tree.backup() == null
+            && !rekey.isFlushing()
             && tree.place().sure();
-    listened = isCalm ? view : null;
+    calm = isCalm ? view : null;
   }
 
-  /** Whether all that has come since the last pass needs nothing but an acknowledgement. */
-  boolean onlyListens() {
-    return listened != null && listened.onlyListens();
+  /** If not, all that has come since the last pass needs nothing but an acknowledgement. */
+  boolean needsPass() {
+    return calm == null || calm.needsPoll();
   }
 
   /** V7: what only we hold should reach a new root before the roll call does. */

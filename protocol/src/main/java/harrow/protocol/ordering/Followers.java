@@ -48,13 +48,31 @@ public final class Followers {
     follower.acknowledgedUs = agenda.nowUs();
   }
 
-  /** A child that holds more than it did has not stalled, even if earlier sums have yet to come. */
-  void onAck(Link link, ReceiptFrame.Ack ack) {
-    if (find(link) instanceof Follower follower
-        && ack.after() + ack.sums().length > follower.acknowledged()) {
+  /**
+   * A child that holds more than it did has not stalled, even if earlier sums have yet to come.
+   * Returns whether that may let anything go on. It cannot while a like child is as far behind as
+   * this one was.
+   */
+  boolean onAck(Link link, ReceiptFrame.Ack ack) {
+    if (!(find(link) instanceof Follower follower)) {
+      return true;
+    }
+    if (ack.after() + ack.sums().length > follower.acknowledged()) {
       follower.claimed = ack.after() + ack.sums().length;
       follower.acknowledgedUs = agenda.nowUs();
     }
+    if (follower.acknowledged() < follower.sent) {
+      link.expect();
+    }
+    for (Follower other : followers) {
+      if (other != follower
+          && other.acknowledged() <= follower.branch.acknowledged()
+          && other.branch.counts()
+          && other.link.isFar() == link.isFar()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** The child is gone, and may not have passed on what it was given as a courier. */

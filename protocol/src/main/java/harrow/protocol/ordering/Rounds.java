@@ -1,10 +1,10 @@
 package harrow.protocol.ordering;
 
-import harrow.protocol.station.Station;
-import harrow.protocol.station.Occupancy;
-import harrow.protocol.station.Load;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Level;
+import harrow.protocol.station.Load;
+import harrow.protocol.station.Occupancy;
+import harrow.protocol.station.Station;
 
 /**
  * Says when the sequencer's next round of numbering is, as a log's group commit does (O20).
@@ -21,13 +21,13 @@ final class Rounds {
   private static final int FULL_WEIGHT = Envelopes.PIECE_BYTES;
 
   private final Agenda agenda;
-private final Load load;
+  private final Load load;
   private final Followers followers;
   private long endedUs = Agenda.LONG_AGO;
 
   Rounds(Station station, Followers followers) {
-agenda = station.agenda;
-load = station.load;
+    agenda = station.agenda;
+    load = station.load;
     this.followers = followers;
   }
 

@@ -121,7 +121,11 @@ public final class View {
   private boolean throttled;
 
   private boolean owesEarlier;
+
+  /** Whether this member had no children at its last poll, and nothing of its own under way. */
   private boolean listens;
+
+  private boolean needsPoll;
 
   /**
    * It relays from the start, but delivers nothing before {@link #resume}.
@@ -184,9 +188,14 @@ public final class View {
 
   /** Takes a frame from a member of this view. Only a parent is believed on stability. */
   public void receive(Link from, StreamFrame frame, boolean fromParent) {
-    listens &= frame instanceof StreamFrame.Ordered;
+    int changes = stability.subtree().changes();
+    boolean matters = true;
+
     switch (frame) {
-      case StreamFrame.Ordered run -> take(run, fromParent);
+      case StreamFrame.Ordered run -> {
+        take(run, fromParent);
+        matters = !(listens && fromParent && hasAcknowledgedAll());
+      }
       case StreamFrame.Shared shared -> {
         if (fromParent) {
           flow.passOn(from, shared, isHurried());
@@ -196,7 +205,7 @@ public final class View {
       case StreamFrame.Unreachable news -> flow.onUnreachable(from, news);
       case ReceiptFrame receipt -> {
         if (receipt instanceof ReceiptFrame.Ack ack) {
-          followers.onAck(from, ack);
+          matters = followers.onAck(from, ack);
         } else if (receipt instanceof ReceiptFrame.Totals totals && fromParent) {
           flow.setCongestedAbove(totals.congested());
         }
@@ -208,6 +217,7 @@ public final class View {
         flow.submit(from, submit.entries());
       }
     }
+    needsPoll |= matters || changes != stability.subtree().changes();
   }
 
   private void take(StreamFrame.Ordered run, boolean fromParent) {
@@ -222,7 +232,6 @@ public final class View {
     if (fromParent) {
       stability.onStable(run.stable());
     }
-    listens = listens && hasAcknowledgedAll();
     if (listens) {
       log.dropUpTo(stability.stable());
     } else if (isSettled()) {
@@ -359,6 +368,7 @@ public final class View {
     }
     stability.poll(congested);
     confirm();
+    needsPoll = false;
     listens =
         !isSequencer()
             && followers.all().isEmpty()
@@ -371,11 +381,11 @@ public final class View {
   }
 
   /**
-   * Whether this member has no children and nothing of its own under way, and has only delivered
-   * since its last poll. Another poll would then do nothing, so it need only acknowledge.
+   * Whether a frame has come since the last poll that gives another anything to do. Most do not:
+   * they bring entries to a member that only listens, or the sums of a child that was not the last.
    */
-  public boolean onlyListens() {
-    return listens;
+  public boolean needsPoll() {
+    return needsPoll;
   }
 
   private boolean hasAcknowledgedAll() {

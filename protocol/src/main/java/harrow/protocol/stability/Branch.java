@@ -103,6 +103,10 @@ public final class Branch {
     return sums.end();
   }
 
+  public boolean counts() {
+    return counts;
+  }
+
   /** Those whom its latest report speaks for. The set is shared, and never changed. */
   public BitSet covered() {
     return covered;

@@ -175,7 +175,7 @@ public final class Subtree {
   }
 
   /** It rises whenever a branch, or whom it speaks for, has changed. */
-  int changes() {
+  public int changes() {
     return changes;
   }
 

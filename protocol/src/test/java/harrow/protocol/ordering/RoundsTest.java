@@ -27,7 +27,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** O20, in a group of two sites whose round trip is 120 ms.  */
+/** O20, in a group of two sites whose round trip is 120 ms. */
 class RoundsTest {
   private static final String GROUP = "ops";
   private static final long STEP_US = 10 * MS;
@@ -87,7 +87,8 @@ class RoundsTest {
     assertThat(roundsIn(2 * SECOND)).isBetween(19L, 21L);
   }
 
-  @Test void urgentAndLongMessagesDoNotWaitForTheRound() {
+  @Test
+  void urgentAndLongMessagesDoNotWaitForTheRound() {
     pressChild();
 
     for (int i = 0; i < 10; i++) {
@@ -146,7 +147,7 @@ class RoundsTest {
   private final class Member extends Node {
     boolean isPressed;
     double machineBusy;
-long heardUs;
+    long heardUs;
 
     Member(Address address) {
       super(RoundsTest.this.network, "", address);
