@@ -41,8 +41,11 @@ final class Preparation {
    */
   private static final long VERDICT_US = Promised.FADE_US + Promised.LONGEST_RTT_US / 2;
 
-  /** How long a root may decide an early call. Members keep their leaves well beyond that. */
-  private static final long USABLE_US = 3 * Promised.FADE_US;
+  /**
+   * How long a root may decide an early call: beyond the longest outage that a verdict rides out
+   * (L9). Members keep their leaves for twice as long.
+   */
+  private static final long USABLE_US = Promised.SPLIT_US / 2;
 
   private static final long KEPT_US = Promised.SPLIT_US;
 

@@ -59,6 +59,26 @@ class LossFirstTest {
     assertOneView(prepares ? 1 : 0);
   }
 
+  /** A new call would only wait as long again. */
+  @Test
+  void theAnswerOfAStarvedBranchIsWaitedFor() {
+    form(40 * MS, 2);
+    Implant root = new Implant(hosts.getFirst());
+    Host slow = hosts.get(2);
+    List<Frame> late = new ArrayList<>();
+    root.tamper((from, frame) ->
+        from.equals(slow.name()) && frame instanceof Answer && late.add(frame)
+            ? List.of()
+            : List.of(frame));
+
+    hosts.removeLast().kill();
+    talk(2300 * MS);
+    late.forEach(answer -> root.hear(slow, answer));
+    talk(200 * MS);
+
+    assertOneView(1);
+  }
+
   /** The side that comes back is stopped from the call until the install. */
   @Test
   void norDoesItHoldUpAMerge() {
