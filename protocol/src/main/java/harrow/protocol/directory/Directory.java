@@ -333,8 +333,9 @@ public final class Directory {
   public void onAnswer(Link link) {
     pseudonyms.onAnswer(link);
     backbone.onAnswer(link);
-    if (neighbours.isLasting(link)) {
-      links.relays().adopt(link);
+    boolean isLasting = neighbours.isLasting(link);
+    links.relays().adopt(link, isLasting);
+    if (isLasting || links.relays().contains(link)) {
       introductions.ask(link);
     }
   }

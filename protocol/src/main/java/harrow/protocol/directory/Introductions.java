@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Tells each of this node's neighbours of a few others, so that none depends on this node (D7).
@@ -81,9 +82,20 @@ final class Introductions {
     changed = false;
     List<Link> ring = new ArrayList<>(told.keySet());
     ring.sort(Comparator.comparing(Link::contact, RING));
+    List<Link> relays = station.isRelay ? ring.stream().filter(Link::isRelay).toList() : List.of();
     for (int place = 0; place < ring.size(); place++) {
       Link link = ring.get(place);
-      List<Contact> others = beside(ring, place);
+      // Only another relay can stand in for a relay, and all must turn to the same ones.
+      List<Contact> others =
+          Stream.concat(
+                  relays.stream()
+                      .filter(relay -> relay != link)
+                      .limit(Introduction.MAX_OTHERS - 1)
+                      .map(Link::contact),
+                  beside(ring, place).stream())
+              .distinct()
+              .limit(Introduction.MAX_OTHERS)
+              .toList();
       if (told.getOrDefault(link, List.of()).containsAll(others)) {
         continue;
       }

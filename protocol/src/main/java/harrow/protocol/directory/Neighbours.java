@@ -193,6 +193,18 @@ final class Neighbours {
         && !(linkOf(entry) instanceof Link link && link.isRevoked());
   }
 
+  /** W7: those that could take the place of a lost relay. */
+  List<Entry> spareRelays() {
+    return where(entry -> links.relays().wantsSpare(entry.isLasting()) && mayBeSpareRelay(entry))
+        .toList();
+  }
+
+  private boolean mayBeSpareRelay(Entry entry) {
+    return linkOf(entry) instanceof Link link && link.credential() != null
+        ? link.isRelay() && !link.isRevoked() && !links.relays().contains(link)
+        : entry.introducer != null && links.relays().contains(entry.introducer) && mayTry(entry);
+  }
+
   /** The reserves of those introducers. */
   Stream<Contact> reservesOf(Predicate<Link> introducers) {
     return where(entry ->

@@ -61,6 +61,7 @@ final class Seeker {
   private final Lane local = new Lane();
   private final Lane unmet = new Lane();
   private final Lane reserves = new Lane();
+  private final Lane relays = new Lane();
   private final Lane overTcp = new Lane();
   private final long startedUs;
   private long dialUs;
@@ -92,6 +93,8 @@ final class Seeker {
       if (!sought.isEmpty()) {
         serve(sought, settled);
       }
+      List<Entry> spare = neighbours.spareRelays();
+      relays.serve(spare, ROUND_US / Math.max(1, spare.size()), () -> true, this::probe);
     }
     station.agenda.wakeAt(busy ? lookUs : NEVER);
   }

@@ -512,6 +512,11 @@ public final class Link implements Channel {
     return !isDismissed && peer.mayJoin(group);
   }
 
+  /** Whether the peer says that it passes on other devices' datagrams (W6). */
+  public boolean isRelay() {
+    return peer.isRelay();
+  }
+
   /** Whether the peer has proved a credential that grants nothing, as a relay's does. */
   public boolean hasNoGrants() {
     return credential() instanceof Credential proved && proved.grants().isEmpty();

@@ -30,6 +30,7 @@ public final class Relays {
 
   private final class Relay {
     final Link link;
+    final boolean isNamed;
 
     /** Where the relay sees this node. */
     @Nullable Address seenAt;
@@ -42,8 +43,9 @@ public final class Relays {
     /** When a revoked relay has had its time to pass on the news. */
     long expelUs = NEVER;
 
-    Relay(Link link) {
+    Relay(Link link, boolean isNamed) {
       this.link = link;
+      this.isNamed = isNamed;
     }
 
     boolean isWaiting() {
@@ -80,18 +82,24 @@ public final class Relays {
     this.station = station;
   }
 
-  /** Uses that peer as a relay, if it is one. The operator must have named it. */
-  public void adopt(Link link) {
-    if (!link.peer.isRelay() || station.isRelay || numberOf(link) >= 0) {
+  /**
+   * Uses that peer as a relay, if it is one. One that the operator has not named must be enrolled
+   * for no group, and is taken only in the place of relays that are all lost.
+   */
+  public void adopt(Link link, boolean isNamed) {
+    if (!link.peer.isRelay()
+        || station.isRelay
+        || numberOf(link) >= 0
+        || !(isNamed || (link.hasNoGrants() && areAllNamedLost()))) {
       return;
     }
     if (relays.size() < MAX_RELAYS) {
-      relays.add(new Relay(link));
+      relays.add(new Relay(link, isNamed));
     } else {
       relays.stream()
           .filter(relay -> !relay.isUp() && !relay.link.isDismissed)
           .findFirst()
-          .ifPresent(lost -> relays.set(relays.indexOf(lost), new Relay(link)));
+          .ifPresent(lost -> relays.set(relays.indexOf(lost), new Relay(link, isNamed)));
     }
   }
 
@@ -121,6 +129,15 @@ public final class Relays {
   /** Whether any relay answers. */
   public boolean isAnyUp() {
     return relays.stream().anyMatch(Relay::isUp);
+  }
+
+  /** Whether {@link #adopt} would now take such a relay in the place of one that is lost. */
+  public boolean wantsSpare(boolean isNamed) {
+    return !relays.stream().allMatch(Relay::isUp) && (isNamed || areAllNamedLost());
+  }
+
+  private boolean areAllNamedLost() {
+    return !relays.isEmpty() && relays.stream().noneMatch(relay -> relay.isNamed && relay.isUp());
   }
 
   /** Whether any was last reached over TCP, which shows that UDP is blocked. */

@@ -14,6 +14,7 @@ import harrow.protocol.api.Payload;
 import harrow.protocol.api.Result;
 import harrow.protocol.api.Send;
 import harrow.protocol.api.Status;
+import harrow.protocol.link.Links;
 import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -251,6 +252,39 @@ class RelayTest {
     long said = ana.status().peers().stream().mapToLong(peer -> peer.way().bytesPerDay()).sum();
     assertThat(said / (bytes[0] * 360.0)).isBetween(0.95, 1.05);
     assertThat(said).as("holes are not punched without end").isLessThan(40_000_000);
+  }
+
+  @Test
+  void aFifthRelayTakesThePlaceOfFourThatAreLost() {
+    meet(5, true);
+    field.run(HEAL_US);
+    Machine ana = members.getFirst();
+    Links links = ana.internals().links();
+
+    relays.stream()
+        .filter(relay -> links.relays().contains(links.find(relay.name)))
+        .forEach(Machine::kill);
+
+    field.run(HEAL_US);
+
+    field.awaitView(0, members);
+  }
+
+  @Test
+  void soDoesOneThatOnlyTheLostRelayHadNamed() {
+    meet(1, true);
+    Machine spare = field.add("spare", "cloud", "");
+    spare.relay = true;
+    spare.start(relays.getFirst());
+    field.run(4 * HEAL_US);
+    Links links = members.getFirst().internals().links();
+    assertThat(links.find("spare")).as("used too soon").isNull();
+
+    relays.getFirst().kill();
+    field.run(HEAL_US);
+
+    field.awaitView(0, members);
+    assertThat(peer(members.getFirst(), "ben").way().through()).isEqualTo("spare");
   }
 
   private void meet(int relayCount, boolean carriers) {
