@@ -80,7 +80,7 @@ class FleetIT {
       field.heal();
       Job again = desk("hq-2", "fleet --watch --json");
       awaitPage(again, page -> devices(page, "valley").allMatch(it -> isCurrentIn(it, "evac")));
-      desk("hq-2", "status --watch").shows("ops +34 of 34");
+      desk("hq-2", "status --watch").shows("ops +34 here");
       assertThat(
               devices(lastPage(again), "valley")
                   .flatMap(it -> it.get("instructions").valueStream()))
