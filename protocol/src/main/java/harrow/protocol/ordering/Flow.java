@@ -138,7 +138,11 @@ final class Flow {
     if (isLocal()) {
       return Backpressure.localPath(roundTripUs);
     }
-    Limit.Path path = backpressure.path(roundTripUs, station.agenda.level() != Level.IDLE);
+    boolean pressed = station.agenda.level() != Level.IDLE;
+    if (pressed) {
+      limit.onPressed();
+    }
+    Limit.Path path = backpressure.path(roundTripUs, pressed);
     boolean behind = stability.subtree().acknowledgedByMe() < log.end() && stability.isSettled();
     // The links say nothing of a member that is out of the tree, or has yet to finish a flush.
     return behind || (path.ample() && (isUnfed() || isStillUnsettled())) ? path.doubted() : path;

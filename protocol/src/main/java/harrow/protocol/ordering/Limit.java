@@ -65,6 +65,10 @@ final class Limit {
       return new Path(roundTripUs, rate, other, ample, congested);
     }
 
+    Path uncongested() {
+      return new Path(roundTripUs, rate, presumed, ample, false);
+    }
+
     Path presumingAtMost(double most) {
       return presuming(Math.min(presumed, most));
     }
@@ -88,6 +92,7 @@ final class Limit {
   private long measuredUs = LONG_AGO;
   private long lateUs = LONG_AGO;
   private long overrunUs = LONG_AGO;
+  private long pressedUs = LONG_AGO;
   private long queuedUs = LONG_AGO;
   private long urgentUs = LONG_AGO;
   private long paidUpUs = LONG_AGO;
@@ -100,7 +105,7 @@ final class Limit {
   }
 
   void setPath(Path latest) {
-    path = latest;
+    path = latest.ample && isRecent(pressedUs) ? latest.uncongested() : latest;
     measured = isInherited ? Math.min(measured, path.rate) : measured;
   }
 
@@ -172,6 +177,14 @@ final class Limit {
   /** Entries have been waiting for a number for longer than a burst or a fade explains. */
   void onStandingQueue() {
     queuedUs = agenda.nowUs();
+  }
+
+  /**
+   * The sequencer is batching for its processor, so an ample path's delay is of that kind too. This
+   * is remembered: a shorter horizon would leave it idle, which would keep the horizon short.
+   */
+  void onPressed() {
+    pressedUs = agenda.nowUs();
   }
 
   void onUrgent() {

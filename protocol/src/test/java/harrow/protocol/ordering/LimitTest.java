@@ -211,6 +211,20 @@ class LimitTest {
     assertThat(limit.weight()).isEqualTo(first);
   }
 
+  @Test
+  void aBusySequencersIdleMomentDoesNotShortenAnAmplePathsHorizon() {
+    Limit.Path path = new Limit.Path(50 * MS, 1_000_000, 100_000, true, true);
+    limit.onPressed();
+
+    agenda.moveTo(2 * SECOND);
+    limit.setPath(path);
+    assertThat(limit.weight()).isGreaterThan(300_000);
+
+    agenda.moveTo(11 * SECOND);
+    limit.setPath(path);
+    assertThat(limit.weight()).isLessThan(100_000);
+  }
+
   private void poll(long nowUs, long stable) {
     agenda.moveTo(nowUs);
     log.dropUpTo(stable);
