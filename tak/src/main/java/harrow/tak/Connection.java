@@ -23,7 +23,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements S
   /** A client is not read while so many of its events wait for the node, so it starves no other. */
   private static final int MAX_OPEN = 64;
 
-  /** Overflow drops the oldest. Some feeds only ever write, and must not be stopped for that. */
+  /** Overflow counts and drops the oldest, so that a feed which only writes is not stopped. */
   private static final int MAX_NOTICES = 64;
 
   /** Other clients have their turn after this much. */
@@ -39,6 +39,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements S
   private final Queue<String> notices = new ArrayDeque<>();
   private long revision;
   private int open;
+  private long noticesLeftOut;
   private boolean owesPong;
   private boolean isScheduled;
   private boolean isDropped;
@@ -76,8 +77,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements S
   private void take(Cot event) {
     switch (event.kind()) {
       case PING -> {
-        owesPong = true;
-        schedule();
+        // A pong is the only acknowledgement that TAK has, so it must not pass an unsaved event.
+        count(1);
+        var _ = map.outbox.settled(this).thenRun(this::pong);
       }
       case ADDRESSED ->
           tell(
@@ -90,6 +92,12 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements S
       }
       case CONTROL -> {}
     }
+  }
+
+  private void pong() {
+    count(-1);
+    owesPong = true;
+    schedule();
   }
 
   private void count(int change) {
@@ -108,6 +116,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements S
     }
     if (notices.size() >= MAX_NOTICES) {
       notices.remove();
+      noticesLeftOut++;
     }
     notices.add(notice);
     schedule();
@@ -136,12 +145,18 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements S
       return;
     }
     ByteBuf out = channel.alloc().buffer();
-    if (owesPong) {
-      owesPong = false;
-      append(out, OwnEvents.pong());
+    if (noticesLeftOut > 0) {
+      append(
+          out,
+          OwnEvents.notice(noticesLeftOut + " notices about your other events are left out."));
+      noticesLeftOut = 0;
     }
     while (!notices.isEmpty()) {
       append(out, OwnEvents.notice(notices.remove()));
+    }
+    if (owesPong) {
+      owesPong = false;
+      append(out, OwnEvents.pong());
     }
     revision =
         isDropped

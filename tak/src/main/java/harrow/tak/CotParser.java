@@ -110,8 +110,8 @@ final class CotParser {
       case "dest" ->
           isAddressed |=
               reader.getAttributeCount() != 1 || !EVERYBODY.contains(attribute("callsign"));
-      case "__chat" ->
-          isAddressed |= !isForAll(attribute(attribute("id").isEmpty() ? "chatroom" : "id"));
+      case "__chat", "chatgrp" ->
+          isAddressed |= !isForAll(attribute("id")) || !isForAll(attribute("chatroom"));
       case "remarks" -> isAddressed |= !isForAll(attribute("to"));
       default -> {}
     }

@@ -14,7 +14,7 @@ import java.util.function.LongSupplier;
 /**
  * The markers, deletions and chat that the node has yet to save. TAK has no acknowledgements, so a
  * client never repeats one: each is tried until it is saved or stale, and its sender is told of any
- * trouble. Chat is saved in order, and so are the changes of each marker.
+ * trouble. A deletion is tried even then, since its marker would stay. Chat is saved in order, and so are the changes of each marker.
  */
 final class Outbox {
   /** Overflow refuses the new event. */
@@ -43,6 +43,10 @@ final class Outbox {
     final long sinceMs;
     final long untilMs;
     final CompletableFuture<Void> tried = new CompletableFuture<>();
+
+    /** It completes once the event is saved, or its sender has been told that it is not. */
+    final CompletableFuture<Void> settled = new CompletableFuture<>();
+
     String trouble = "the node does not answer";
     long retryMs;
     long restMs;
@@ -68,6 +72,9 @@ final class Outbox {
   /** The first item of each lane, unless it is at the node or rests after a failure. */
   private final NavigableMap<Long, Item> ready = new TreeMap<>();
 
+  /** For each sender with an unsettled item, when all of its items so far will be settled. */
+  private final Map<Source, CompletableFuture<Void>> unsettled = new HashMap<>();
+
   private final LongSupplier nowMs;
   private final Saver saver;
   private long serial;
@@ -91,11 +98,19 @@ final class Outbox {
     List<Item> same = lanes.computeIfAbsent(laneOf(event), _ -> new ArrayList<>());
     same.add(item);
     bytes += bytesOf(item);
+    CompletableFuture<Void> all = CompletableFuture.allOf(settled(source), item.settled);
+    unsettled.put(source, all);
+    var _ = all.thenRun(() -> unsettled.remove(source, all));
     if (same.size() == 1) {
       ready.put(item.serial, item);
       launch();
     }
     return item.tried;
+  }
+
+  /** Completes once each of its events so far is saved, or it has been told that one is not. */
+  CompletableFuture<Void> settled(Source source) {
+    return unsettled.getOrDefault(source, CompletableFuture.completedFuture(null));
   }
 
   /** The client that must not be given an event which has come from the node, if any. */
@@ -123,16 +138,15 @@ final class Outbox {
   /** It is called about once a second. */
   void tick() {
     long now = nowMs.getAsLong();
-    for (Item item : lanes.values().stream().flatMap(List::stream).toList()) {
-      if (!item.isAtNode && now >= item.untilMs) {
+    for (Item item : items()) {
+      if (!item.isAtNode && now >= item.untilMs && item.event.kind() != Cot.Kind.DELETION) {
         giveUp(item);
       } else if (!item.hasWarned && now >= item.sinceMs + QUIET_MS) {
         item.hasWarned = true;
         item.source.tell(
-            nameOf(item.event)
-                + " is not shared yet, and will be tried again: "
-                + item.trouble
-                + ".");
+            "%s is not shared yet: %s. It will be tried again. If you are disconnected before you hear that it is shared, send it again."
+                .formatted(nameOf(item.event), item.trouble));
+        item.settled.complete(null);
         item.tried.complete(null);
       }
     }
@@ -144,6 +158,20 @@ final class Outbox {
     launch();
   }
 
+  /** Tells the senders of all that waits that the server is stopping, and returns how much it is. */
+  int abandon() {
+    for (Item item : items()) {
+      item.source.tell(
+          nameOf(item.event)
+              + " may not have been shared, and the server is stopping. Send it again.");
+    }
+    return size();
+  }
+
+  private List<Item> items() {
+    return lanes.values().stream().flatMap(List::stream).toList();
+  }
+
   int size() {
     return lanes.values().stream().mapToInt(List::size).sum();
   }
@@ -153,7 +181,10 @@ final class Outbox {
       Item item = ready.pollFirstEntry().getValue();
       item.isAtNode = true;
       atNode++;
-      Duration left = Duration.ofMillis(Math.max(1, item.untilMs - nowMs.getAsLong()));
+      Duration left =
+          item.event.kind() == Cot.Kind.DELETION
+              ? item.event.lifetime()
+              : Duration.ofMillis(Math.max(1, item.untilMs - nowMs.getAsLong()));
       var _ =
           saver
               .save(item.event, left)
@@ -201,6 +232,7 @@ final class Outbox {
     } else if (!same.getFirst().isAtNode) {
       ready.put(same.getFirst().serial, same.getFirst());
     }
+    item.settled.complete(null);
     item.tried.complete(null);
   }
 

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** The running server: a TCP port, one client of the node, and one thread that owns all state. */
 public final class TakServer implements AutoCloseable {
@@ -119,19 +120,26 @@ public final class TakServer implements AutoCloseable {
     return failure.join();
   }
 
-  /** Gives the node some time to save what waits for it, and logs how much is then lost. */
+  /** Gives the node some time to save what waits for it, and tells the senders of the rest. */
   public void finish() throws InterruptedException {
     long endMs = nowMs() + FINISH.toMillis();
-    while (unsaved() > 0 && nowMs() < endMs) {
+    while (ask(map.outbox::size) > 0 && nowMs() < endMs) {
       Thread.sleep(GATHER_MS);
     }
-    if (unsaved() > 0) {
-      log.accept("stopping with markers or chat that the node has not saved: " + unsaved());
+    int lost = ask(this::abandon);
+    if (lost > 0) {
+      log.accept("stopping with markers or chat that the node has not saved: " + lost);
     }
   }
 
-  private int unsaved() {
-    return loop.isShuttingDown() ? 0 : CompletableFuture.supplyAsync(map.outbox::size, loop).join();
+  private int abandon() {
+    int lost = map.outbox.abandon();
+    List.copyOf(connections).forEach(Connection::write);
+    return lost;
+  }
+
+  private int ask(Supplier<Integer> count) {
+    return loop.isShuttingDown() ? 0 : CompletableFuture.supplyAsync(count, loop).join();
   }
 
   @Override

@@ -34,6 +34,8 @@ class CotParserTest {
           CHAT      | b-t-f       | h-e | <__chat id='All Chat Rooms'/><remarks to='All Chat Rooms'/>
           ADDRESSED | b-t-f       | h-e | <__chat id='Cyan' chatroom='All Chat Rooms'/>
           ADDRESSED | b-t-f       | h-e | <__chat chatroom='maria'/>
+          ADDRESSED | b-t-f       | h-e | <__chat id='All Chat Rooms' chatroom='maria'/>
+          ADDRESSED | b-t-f       | h-e | <__chat><chatgrp id='maria' uid0='me' uid1='maria'/></__chat>
           ADDRESSED | b-t-f       | h-e | <remarks to='maria'/>
           ADDRESSED | a-f-G-U-C   | m-g | <marti><dest callsign='All Streaming'/><dest uid='maria'/></marti>
           ADDRESSED | a-h-G       | h-e | <marti><dest callsign='All Streaming' uid='maria'/></marti>

@@ -2,6 +2,7 @@ package harrow.tak;
 
 import static harrow.tak.Events.parse;
 import static harrow.tak.Events.xml;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.client.Event;
@@ -11,6 +12,9 @@ import harrow.client.Stamp;
 import harrow.client.StoreEvent;
 import harrow.client.Value;
 import harrow.tak.CotParser.Malformed;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -25,6 +29,7 @@ import org.junit.jupiter.api.Test;
 class SharedMapTest implements SharedMap.Group {
   private static final String OPEN = xml("ford", "a-h-G", "h-e", "open");
   private static final String CLOSED = xml("ford", "a-h-G", "h-e", "closed");
+  private static final String PING = xml("p", "t-x-c-t", "m-g", "");
 
   private long nowMs;
   private final Queue<CompletableFuture<Stamp>> asked = new ArrayDeque<>();
@@ -51,6 +56,30 @@ class SharedMapTest implements SharedMap.Group {
       List<String> events = new ArrayList<>();
       revision = picture.read(revision, this, events::add);
       return events;
+    }
+  }
+
+  /** A client behind a real {@link Connection}. */
+  private final class Wire {
+    final EmbeddedChannel channel = new EmbeddedChannel();
+
+    Wire() {
+      new Connection(channel, picture, map, _ -> {}).start();
+    }
+
+    Wire send(String xml) {
+      channel.writeInbound(Unpooled.copiedBuffer(xml, UTF_8));
+      return this;
+    }
+
+    String news() {
+      channel.runPendingTasks();
+      StringBuilder text = new StringBuilder();
+      while (channel.readOutbound() instanceof ByteBuf bytes) {
+        text.append(bytes.toString(UTF_8));
+        bytes.release();
+      }
+      return text.toString();
     }
   }
 
@@ -121,6 +150,60 @@ class SharedMapTest implements SharedMap.Group {
             last -> assertThat(last).contains("ford went stale"));
     assertThat(bo.news()).isEmpty();
     assertThat(map.outbox.size()).isZero();
+  }
+
+  @Test
+  void aDeletionOutwaitsItsOwnStaleTime() throws Malformed {
+    map.on(new StoreEvent.Changed(value("1", OPEN, false, 3600)));
+    String deletion = xml("d", "t-x-d-d", "m-g", "<link uid='ford'/>");
+    ana.send(deletion);
+    asked.remove().completeExceptionally(new IOException("the node is not running"));
+    pass(120_000);
+    asked.remove().complete(new Stamp("2"));
+    assertThat(bo.news()).containsExactly(deletion);
+  }
+
+  @Test
+  void aPongWaitsUntilEachEarlierEventIsSaved() {
+    Wire wire = new Wire().send(OPEN + xml("tent", "a-h-G", "h-e", "") + PING);
+    CompletableFuture<Stamp> ford = asked.remove();
+    asked.remove().complete(new Stamp("1"));
+    assertThat(wire.news()).isEmpty();
+    assertThat(new Wire().send(PING).news()).contains("takPong");
+
+    wire.send(xml("later", "a-h-G", "h-e", ""));
+    ford.complete(new Stamp("2"));
+    assertThat(wire.news()).contains("takPong");
+  }
+
+  @Test
+  void aPongFollowsTheNoticeOfAnEventThatIsNotSaved() {
+    Wire wire = new Wire().send(OPEN + PING);
+    asked.remove().completeExceptionally(new IOException("the disk is full"));
+    assertThat(wire.news()).isEmpty();
+    pass(10_000);
+    assertThat(wire.news()).containsSubsequence("ford is not shared yet", "takPong");
+  }
+
+  @Test
+  void aServerThatStopsTellsWhatItHasNotSaved() throws Malformed {
+    ana.send(OPEN);
+    bo.send(xml("tent", "a-h-G", "h-e", ""));
+    asked.remove().complete(new Stamp("1"));
+    assertThat(map.outbox.abandon()).isOne();
+    assertThat(ana.notices).isEmpty();
+    assertThat(bo.notices).singleElement().asString().contains("tent may not have been shared");
+  }
+
+  @Test
+  void noticesThatAreLeftOutAreCounted() {
+    Wire wire = new Wire();
+    for (int i = 0; i < 100; i++) {
+      wire.send(xml("m" + i, "a-h-G", "h-e", ""));
+      asked.remove().completeExceptionally(new IOException("the disk is full"));
+    }
+    pass(10_000);
+    assertThat(wire.news()).contains("36 notices");
   }
 
   @Test
