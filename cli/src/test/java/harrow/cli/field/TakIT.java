@@ -7,10 +7,17 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.MethodOrderer.OrderAnnotation;
+import org.junit.jupiter.api.Nested;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.TestInstance.Lifecycle;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 
 /** {@code harrow tak} on real nodes, with npm's node-cot and node-tak as its clients. */
@@ -18,18 +25,22 @@ class TakIT {
   private static final Path SCRIPTS = Field.ROOT.resolve("tak/scripts");
   private static final String LOCAL = "127.0.0.1:8087";
 
-  @TempDir private Path dir;
-  private Field field;
-
   @BeforeAll
   static void installClients() throws Exception {
     String install =
         "cmp -s package-lock.json node_modules/installed || { npm ci --ignore-scripts --no-audit --no-fund >&2"
             + " && cp package-lock.json node_modules/installed; }";
-    Process npm = new ProcessBuilder("sh", "-c", install).directory(SCRIPTS.toFile()).start();
+    // The tests of each runtime may run side by side.
+    Process npm = new ProcessBuilder("flock", ".", "sh", "-c", install).directory(SCRIPTS.toFile()).start();
     List<String> said = npm.errorReader().lines().toList();
     assertThat(npm.waitFor()).as("npm: %s", said).isZero();
   }
+
+  /** These need a map and nodes of their own. */
+  @Nested
+  class Sites {
+  @TempDir private Path dir;
+  private Field field;
 
   @BeforeEach
   void startNodes() {
@@ -112,71 +123,6 @@ class TakIT {
   }
 
   @Test
-  void whatIsAddressedOrBrokenReachesNobodyElse() throws IOException {
-    serve(field.ana);
-    Job group = field.cho.start("harrow sub ops").shows("You are in ops");
-    Job watcher = client(field.ana, LOCAL);
-    Job sender = client(field.ana, LOCAL);
-    sender.type("chatTo maria secret\nmarkerFor maria ambush\n").shows("(chat Not sent: .*\n){2}");
-    client(field.ana, LOCAL)
-        .type("raw <event><secret></event>\n")
-        .shows("malformed")
-        .shows("closed");
-    client(field.ana, LOCAL)
-        .type("marker big secret" + "x".repeat(60_000) + "\n")
-        .shows("over 60000 bytes")
-        .shows("closed");
-    client(field.ana, LOCAL).type("raw POST / HTTP/1.1\n").shows("closed");
-    field.cho.run("harrow pub ops '<event></event>'; harrow pub ops --keep 1h '<event'");
-
-    sender.type("ping\nchat end\n").shows("pong");
-    assertThat(watcher.shows("chat end").out()).isEqualTo("chat end\n");
-    assertThat(group.shows(">end<").out()).doesNotContain("secret");
-  }
-
-  /** The sleeper is owed 15 MB, which is more than the kernel holds for it. */
-  @Test
-  void aClientThatDoesNotReadHoldsUpNobodyAndThenCatchesUp() throws IOException {
-    serve(field.ana);
-    Job sleeper = client(field.ana, LOCAL);
-    Job watcher = client(field.ana, LOCAL);
-    Job feed = client(field.ana, LOCAL);
-    field.ana.run("kill -STOP " + sleeper.process().pid());
-    for (int unit = 0; unit < 300; unit++) {
-      feed.type("position unit" + unit + " " + "x".repeat(50_000) + "\n");
-    }
-    feed.type("marker last one\n");
-    watcher.shows("last one");
-
-    field.ana.run("kill -CONT " + sleeper.process().pid());
-    assertThat(sleeper.shows("last one").out().lines().count()).isEqualTo(301);
-  }
-
-  /** It closes as soon as its own kernel holds nothing, and never reads the pongs. */
-  @Test
-  void aFeedThatClosesWithoutWaitingLosesNothingThatHadArrived() {
-    serve(field.ana);
-    Job watcher = client(field.ana, LOCAL);
-    field.ana.run(
-        """
-        python3 - <<'END'
-        import fcntl, socket, termios
-        times = "time='2027-01-01T00:00:00Z' start='2027-01-01T00:00:00Z' stale='2027-01-02T00:00:00Z'"
-        event = "<event version='2.0' uid='%s' type='%s' " + times + "><point lat='1' lon='2' hae='0' ce='1' le='1'/></event>"
-        ping = event % ("p", "t-x-c-t")
-        with socket.create_connection(("127.0.0.1", 8087)) as feed:
-            feed.sendall(ping.encode())
-            feed.recv(9999)
-            feed.sendall("".join(event % (f"b{i}", "u-d-p") + ping for i in range(1000)).encode())
-            while any(fcntl.ioctl(feed, termios.TIOCOUTQ, bytes(4))):
-                pass
-        END
-        """);
-
-    Job.until(() -> watcher.out().lines().count() == 1000, watcher::toString);
-  }
-
-  @Test
   void theManualsCommandsServeOnlyTheInvited() throws IOException {
     String manual = Files.readString(Field.ROOT.resolve("docs/tak.md"));
     List<String> commands = manual.lines().filter(line -> line.startsWith("harrow tak ")).toList();
@@ -200,6 +146,100 @@ class TakIT {
     assertThat(start(field.cho, "maria.zip").shows("closed").out()).isEmpty();
     assertThat(local.out()).isEqualTo("chat hello\n");
   }
+
+}
+
+  /** These share their nodes and one server, which take longer to start than they do to run. The largest is last, since each new client is given the whole map. */
+  @Nested
+  @TestInstance(Lifecycle.PER_CLASS)
+  @TestMethodOrder(OrderAnnotation.class)
+  class Clients {
+  private Field field;
+  private Job watcher;
+  private long seen;
+
+  @BeforeAll
+  void startServer(@TempDir Path dir) {
+    field = new Field(dir);
+    field.withNodes();
+    serve(field.ana);
+    watcher = client(field.ana, LOCAL);
+  }
+
+  @BeforeEach
+  void countWhatIsOnTheMap() {
+    seen = watcher.out().lines().count();
+  }
+
+  @AfterAll
+  void close() {
+    field.close();
+  }
+
+  @Test
+  @Order(1)
+  void whatIsAddressedOrBrokenReachesNobodyElse() throws IOException {
+    Job group = field.cho.start("harrow sub ops").shows("You are in ops");
+    Job sender = client(field.ana, LOCAL);
+    sender.type("chatTo maria secret\nmarkerFor maria ambush\n").shows("(chat Not sent: .*\n){2}");
+    client(field.ana, LOCAL)
+        .type("raw <event><secret></event>\n")
+        .shows("malformed")
+        .shows("closed");
+    client(field.ana, LOCAL)
+        .type("marker big secret" + "x".repeat(60_000) + "\n")
+        .shows("over 60000 bytes")
+        .shows("closed");
+    client(field.ana, LOCAL).type("raw POST / HTTP/1.1\n").shows("closed");
+    field.cho.run("harrow pub ops '<event></event>'; harrow pub ops --keep 1h '<event'");
+
+    sender.type("ping\nchat end\n").shows("pong");
+    assertThat(watcher.shows("chat end").out().lines().skip(seen)).containsExactly("chat end");
+    assertThat(group.shows(">end<").out()).doesNotContain("secret");
+    group.kill();
+  }
+
+  /** It closes as soon as its own kernel holds nothing, and never reads the pongs. */
+  @Test
+  @Order(2)
+  void aFeedThatClosesWithoutWaitingLosesNothingThatHadArrived() {
+    field.ana.run(
+        """
+        python3 - <<'END'
+        import fcntl, socket, termios
+        times = "time='2027-01-01T00:00:00Z' start='2027-01-01T00:00:00Z' stale='2027-01-02T00:00:00Z'"
+        event = "<event version='2.0' uid='%s' type='%s' " + times + "><point lat='1' lon='2' hae='0' ce='1' le='1'/></event>"
+        ping = event % ("p", "t-x-c-t")
+        with socket.create_connection(("127.0.0.1", 8087)) as feed:
+            feed.sendall(ping.encode())
+            feed.recv(9999)
+            feed.sendall("".join(event % (f"b{i}", "u-d-p") + ping for i in range(1000)).encode())
+            while any(fcntl.ioctl(feed, termios.TIOCOUTQ, bytes(4))):
+                pass
+        END
+        """);
+
+    Job.until(() -> watcher.out().lines().count() == seen + 1000, watcher::toString);
+  }
+
+  /** The sleeper is owed 15 MB, which is more than the kernel holds for it. */
+  @Test
+  @Order(3)
+  void aClientThatDoesNotReadHoldsUpNobodyAndThenCatchesUp() throws IOException {
+    Job sleeper = client(field.ana, LOCAL);
+    Job feed = client(field.ana, LOCAL);
+    field.ana.run("kill -STOP " + sleeper.process().pid());
+    for (int unit = 0; unit < 300; unit++) {
+      feed.type("position unit" + unit + " " + "x".repeat(50_000) + "\n");
+    }
+    feed.type("marker last one\n");
+    watcher.shows("last one");
+
+    field.ana.run("kill -CONT " + sleeper.process().pid());
+    assertThat(sleeper.shows("last one").out().lines().count()).isEqualTo(seen + 301);
+  }
+
+}
 
   private static Job serve(Laptop laptop) {
     return laptop.start("exec harrow tak --group ops").shows("TAK is served");
