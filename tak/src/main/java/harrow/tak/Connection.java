@@ -147,8 +147,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements S
     ByteBuf out = channel.alloc().buffer();
     if (noticesLeftOut > 0) {
       append(
-          out,
-          OwnEvents.notice(noticesLeftOut + " notices about your other events are left out."));
+          out, OwnEvents.notice(noticesLeftOut + " notices about your other events are left out."));
       noticesLeftOut = 0;
     }
     while (!notices.isEmpty()) {

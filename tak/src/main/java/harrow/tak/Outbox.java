@@ -14,7 +14,8 @@ import java.util.function.LongSupplier;
 /**
  * The markers, deletions and chat that the node has yet to save. TAK has no acknowledgements, so a
  * client never repeats one: each is tried until it is saved or stale, and its sender is told of any
- * trouble. A deletion is tried even then, since its marker would stay. Chat is saved in order, and so are the changes of each marker.
+ * trouble. A deletion is tried even then, since its marker would stay. Chat is saved in order, and
+ * so are the changes of each marker.
  */
 final class Outbox {
   /** Overflow refuses the new event. */
@@ -158,7 +159,9 @@ final class Outbox {
     launch();
   }
 
-  /** Tells the senders of all that waits that the server is stopping, and returns how much it is. */
+  /**
+   * Tells the senders of all that waits that the server is stopping, and returns how much it is.
+   */
   int abandon() {
     for (Item item : items()) {
       item.source.tell(

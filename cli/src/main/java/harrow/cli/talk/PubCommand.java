@@ -216,8 +216,12 @@ public final class PubCommand implements Callable<Integer> {
         open.arriveAndAwaitAdvance();
         printer.flush();
       }
+      Holders holders = new Holders(client, group, needed, hold());
       for (String id : repeats) {
-        if (!new Holders(client, group, needed, hold()).await(id)) {
+        if (minMembers == null) {
+          fellShort.addAndGet(holders.isForNobodyElse(id) ? 1 : 0);
+          keptForAbsentees = true;
+        } else if (!holders.await(id)) {
           throw new IOException(
               id + " is saved, but fewer than " + needed + " members are known to have it");
         }
@@ -404,7 +408,7 @@ public final class PubCommand implements Callable<Integer> {
   }
 
   private void describeRepeat(long line, Outcome outcome, String id) {
-    if (minMembers != null && minMembers > 1) {
+    if (minMembers == null || minMembers > 1) {
       repeats.add(id);
     }
     if (json) {

@@ -80,7 +80,14 @@ class OnceIT {
     ProcessBuilder builder =
         inJava
             ? new ProcessBuilder(
-                java, "-cp", "target/images/current/lib/*", "examples/Orders.java", "ops", "day-1")
+                java,
+                "-XX:TieredStopAtLevel=1",
+                "-XX:+UseSerialGC",
+                "-cp",
+                "target/images/current/lib/*",
+                "examples/Orders.java",
+                "ops",
+                "day-1")
             : new ProcessBuilder("python3", "examples/orders.py", "ops", "day-1");
     builder
         .directory(ROOT.toFile())
@@ -131,6 +138,11 @@ class OnceIT {
         .satisfies(
             held -> assertThat(held.status()).isZero(),
             held -> assertThat(held.output()).contains("\"repeat\":true"));
+    shell("harrow pub ops-2 --keep 1h --once lone --min-members 1 hello");
+    assertThat(shell("harrow pub ops-2 --keep 1h --once lone --hold 1 hello"))
+        .satisfies(
+            lone -> assertThat(lone.status()).isOne(),
+            lone -> assertThat(lone.output()).contains("kept before", "nobody else"));
     shell("harrow pub ops --keep 1h end");
     assertThat(textsAtBoUntil("end")).containsExactly("convoy 3: go", "hold", "hold", "", "end");
   }

@@ -47,6 +47,7 @@ final class KeptSend implements StoreQueue.Write<Tokens.Sent> {
   private KeyOrder.@Nullable Copy copy;
   private Readers readers = new Readers("", Belonging.UNKNOWN);
   private boolean hasLookedUp;
+  private boolean isLookingUp;
   private boolean isTokenKnown;
 
   KeptSend(StoreDesk desk, GroupKept kept, Session session, KeptRequest.Keep request) {
@@ -72,12 +73,21 @@ final class KeptSend implements StoreQueue.Write<Tokens.Sent> {
     String unmet = isTokenKnown || isForOneViewAlone() ? null : unmetCondition();
     if (unmet != null && hasToken() && !hasLookedUp) {
       hasLookedUp = true;
+      isLookingUp = true;
       desk.jobs.write(
           group,
           replica -> replica.kept().tokens().isKnown(request.once()),
-          answer -> answer.match(known -> isTokenKnown = known, _ -> {}));
+          answer -> {
+            isLookingUp = false;
+            answer.match(known -> isTokenKnown = known, _ -> {});
+          });
     }
     return unmet;
+  }
+
+  @Override
+  public boolean mayBeRepeat() {
+    return hasToken() && ((obstacle() != null && isLookingUp) || isTokenKnown);
   }
 
   private @Nullable String unmetCondition() {

@@ -38,10 +38,18 @@ final class StoreQueue {
    */
   private static final long DISK_US = 5 * SECOND;
 
+  /** How soon a write that may be a repeat is looked at again: about one sync of a disk. */
+  private static final long LOOKUP_US = 10 * MS;
+
   /** A put, a claim, a release, a kept send or a piece of a file. */
   interface Write<T> {
     /** What must happen before it can start, in words, or null if nothing must. */
     @Nullable String obstacle();
+
+    /** Whether the disk may show, or has shown, that it has been done before. */
+    default boolean mayBeRepeat() {
+      return false;
+    }
 
     /** It is on the disk, and its client had stopped waiting. */
     default void onStoredLate(T value) {}
@@ -237,6 +245,16 @@ final class StoreQueue {
       // Time for which the whole node stood still is not held against its disk.
       long leftUs = desk.store.hangs() ? 0 : entry.patienceUs - atDiskUs(entry);
       entry.expiresUs = leftUs > 0 ? Math.max(entry.expiresUs, nowUs + leftUs) : entry.expiresUs;
+    }
+    for (Entry entry : unstarted) {
+      // A hold of 0 sets no deadline at the disk, and only the disk knows a repeat.
+      if (entry.send.holdMs() == 0
+          && nowUs < entry.heldUntilUs + DISK_US
+          && !isDiskBehind()
+          && entry.write != null
+          && entry.write.mayBeRepeat()) {
+        entry.expiresUs = nowUs + LOOKUP_US;
+      }
     }
     Predicate<Entry> due = entry -> entry.expiresUs <= nowUs;
     String hangs = "hold_ms passed, and " + DISK_HANGS;

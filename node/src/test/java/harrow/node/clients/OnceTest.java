@@ -86,7 +86,12 @@ class OnceTest {
   /** A refusal would make its program believe that the order had never gone. */
   @ParameterizedTest
   @ValueSource(
-      strings = {"'min_members':3,'hold_ms':500", "'view':'live:gone'", "'date_ms':-90000"})
+      strings = {
+        "'min_members':3,'hold_ms':500",
+        "'min_members':3,'hold_ms':0",
+        "'view':'live:gone'",
+        "'date_ms':-90000"
+      })
   void aRepeatIsAnsweredWhereANewSendIsRefused(String condition) throws BadRequest {
     assertThat(outcomeOf(GO + "," + condition)).isInstanceOf(Result.Refused.class);
     assertThat(outcomeOf(GO)).isInstanceOf(Result.Stable.class);
