@@ -22,7 +22,7 @@ public sealed interface ReceiptFrame extends StreamFrame {
         new Kind(3, Parts.class, Parts::read),
         new Kind(4, Slack.class, in -> new Slack(in.id(), Room.read(in))),
         new Kind(
-            5, SiteSums.class, in -> new SiteSums(in.id(), in.list(MAX_EARLY_SUMS, TagSum::read))),
+            5, SiteSums.class, in -> new SiteSums(in.id(), (int) in.fixed(Integer.BYTES), in.list(MAX_EARLY_SUMS, TagSum::read))),
         new Kind(
             6,
             EarlyTotals.class,
@@ -128,11 +128,15 @@ public sealed interface ReceiptFrame extends StreamFrame {
     }
   }
 
-  /** To the head of the senders' site: the sums of the tags of this site's members, each once. */
-  record SiteSums(long view, List<TagSum> sums) implements ReceiptFrame {
+  /**
+   * To the head of the senders' site: the sums of the tags of this site's members, or of some.
+   *
+   * @param checksum the {@link Signers#checksum} of those
+   */
+  record SiteSums(long view, int checksum, List<TagSum> sums) implements ReceiptFrame {
     @Override
     public void write(Writer out) {
-      out.id(view).list(sums, TagSum::write);
+      out.id(view).fixed(checksum, Integer.BYTES).list(sums, TagSum::write);
     }
   }
 

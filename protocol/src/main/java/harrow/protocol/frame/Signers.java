@@ -90,6 +90,26 @@ public final class Signers {
     return count;
   }
 
+  /**
+   * Those of two sets add up to that of their {@link #plus}. So parts that make the whole view, each
+   * member once, can be told from any others that honest members send.
+   */
+  public int checksum() {
+    BitSet places = places();
+    int sum = 0;
+    for (int place = places.nextSetBit(0); place >= 0; place = places.nextSetBit(place + 1)) {
+      sum += countOf(place) * scramble(place + 1);
+    }
+    return sum;
+  }
+
+  /** The finalizer of MurmurHash3. */
+  private static int scramble(int value) {
+    int mixed = (value ^ value >>> 16) * 0x85ebca6b;
+    mixed = (mixed ^ mixed >>> 13) * 0xc2b2ae35;
+    return mixed ^ mixed >>> 16;
+  }
+
   /** Whether all have places in a view of that size. */
   public boolean areAmong(int members) {
     for (BitSet plane : planes) {

@@ -112,6 +112,11 @@ public final class Branch {
     return covered;
   }
 
+  /** Whether it covers anybody outside those places, which lie side by side. */
+  boolean reachesBeyond(BitSet site) {
+    return counts && !(site.get(covered.nextSetBit(0)) && site.get(covered.length() - 1));
+  }
+
   boolean isIn(BitSet places) {
     return place >= 0 && places.get(place);
   }

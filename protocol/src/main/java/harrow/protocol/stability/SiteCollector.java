@@ -1,5 +1,6 @@
 package harrow.protocol.stability;
 
+import harrow.protocol.frame.Signers;
 import harrow.protocol.frame.ReceiptFrame;
 import harrow.protocol.frame.TagSum;
 import harrow.protocol.roster.Sites;
@@ -15,7 +16,7 @@ import java.util.TreeMap;
  */
 final class SiteCollector {
   /** Each head keeps a session with every other, so a view of more sites takes no shortcuts. */
-  static final int MAX_SITES = Long.SIZE;
+  static final int MAX_SITES = 64;
 
   /**
    * A round trip's worth of a site that sends thousands of messages a second. Overflow is dropped.
@@ -24,14 +25,14 @@ final class SiteCollector {
 
   private static final int OPEN_BYTES = 96;
 
-  /** What has come for one position, and from which sites. */
+  /** What has come for one position, and the checksum of its signers. */
   private static final class Open {
     long sum;
-    long sites;
-  }
+    int checksum;
+}
 
   private final Stability.Scope scope;
-  private final Sites sites;
+  private final int everyone;
   private final Subtree subtree;
   private final Verifier verifier;
 
@@ -41,17 +42,16 @@ final class SiteCollector {
   /** No position beyond this is open. */
   private long latest;
 
-  SiteCollector(Stability.Scope scope, Sites sites, Subtree subtree, Verifier verifier) {
+  SiteCollector(Stability.Scope scope, Subtree subtree, Verifier verifier) {
     this.scope = scope;
-    this.sites = sites;
+    everyone = Signers.of(scope.roster().everyone()).checksum();
     this.subtree = subtree;
     this.verifier = verifier;
   }
 
-  /** The member at that place speaks for its site. */
-  void onSums(int place, List<TagSum> sums) {
-    long site = 1L << sites.of(place);
-    List<TagSum> totals = new ArrayList<>(0);
+  /** Some members of one site have signed these. */
+void onSums(int checksum, List<TagSum> sums) {
+  List<TagSum> totals = new ArrayList<>(0);
     for (TagSum part : sums) {
       Open total = open.get(part.position());
       if (total == null && part.position() > stable && open.size() < MAX_OPEN) {
@@ -59,10 +59,10 @@ final class SiteCollector {
         open.put(part.position(), total);
         latest = Math.max(latest, part.position());
       }
-      if (total != null && (total.sites & site) == 0) {
-        total.sites |= site;
+      if (total != null && total.checksum != everyone) {
+total.checksum += checksum;
         total.sum = TagSum.plus(total.sum, part.sum());
-        if (Long.bitCount(total.sites) == sites.count()) {
+        if (total.checksum == everyone) {
           totals.add(new TagSum(part.sender(), part.position(), total.sum));
         }
       }

@@ -15,8 +15,9 @@ import java.util.function.LongToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends this site's sums straight to the head of each entry's sender (A9). It does so only at the
- * member from which the whole site hangs, each member once.
+ * Sends this site's sums straight to the head of each entry's sender (A9). It does so at the
+ * member from which the whole site hangs. Sums that go on up the tree with other sites' in them are of
+ * no use for that, so each member below which another site hangs sends its own part of this one.
  */
 final class SiteSender {
   private final Stability.Scope scope;
@@ -28,7 +29,8 @@ final class SiteSender {
   private final List<Branch> near = new ArrayList<>(0);
   private final @Nullable Channel[] heads;
   private int reviewed = -1;
-  private boolean whole;
+  private boolean speaks;
+private int checksum;
   private long sent;
 
   SiteSender(
@@ -63,15 +65,19 @@ final class SiteSender {
       reviewed = subtree.changes();
       near.clear();
       Signers signers = Signers.of(scope.me());
+      boolean hasGuests = false;
       for (Branch branch : subtree.branches()) {
-        if (branch.isIn(site) && branch.counts) {
+        if (branch.reachesBeyond(site)) {
+          hasGuests = true;
+        } else if (branch.counts) {
           near.add(branch);
           signers = signers.plus(branch.signers());
         }
       }
-      whole = signers.equals(Signers.of(site));
+      speaks = hasGuests || signers.equals(Signers.of(site));
+      checksum = speaks ? signers.checksum() : 0;
     }
-    return whole;
+    return speaks;
   }
 
   private void send(long after, long upTo, LongToIntFunction senderAt) {
@@ -88,10 +94,10 @@ final class SiteSender {
     }
     bySite.forEach((other, sums) -> {
       if (sites.head(other) == scope.me()) {
-        collector.onSums(scope.me(), sums);
+        collector.onSums(checksum, sums);
       } else {
         ReceiptFrame.sendEarly(
-            headOf(other), sums, some -> new ReceiptFrame.SiteSums(scope.view(), some));
+            headOf(other), sums, some -> new ReceiptFrame.SiteSums(scope.view(), checksum, some));
       }
     });
   }

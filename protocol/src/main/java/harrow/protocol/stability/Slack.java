@@ -98,10 +98,9 @@ final class Slack {
     for (Branch branch : subtree.branches()) {
       if (!branch.isIn(site)) {
         least = least.atMost(isAmple(branch.link) ? branch.room : Room.NONE);
-      } else if (reachesBeyond(branch.covered)) {
-        // Other sites hang below a near child only if this member is short of processor time.
-        least = least.atMost(branch.room).atMost(Room.UPLINKS);
-      }
+      } else if (branch.reachesBeyond(site)) {
+least = least.atMost(branch.room);
+}
     }
     return least;
   }
@@ -122,12 +121,10 @@ final class Slack {
    */
   boolean isAwaitedBy(Channel parent) {
     int place = scope.roster().indexOf(parent.name());
-    return (place >= 0 && !site.get(place)) || reachesBeyond(subtree.covered());
+    return (place >= 0 && !site.get(place)) || subtree.branches().stream().anyMatch(branch -> branch.reachesBeyond(site));
   }
 
-  private boolean reachesBeyond(BitSet places) {
-    return !places.isEmpty() && !(site.get(places.nextSetBit(0)) && site.get(places.length() - 1));
-  }
+  
 
   private Room here() {
     long sinceUs = scope.station().nowUs() - HOLD_DOWN_US;

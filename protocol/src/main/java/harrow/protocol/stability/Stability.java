@@ -68,7 +68,7 @@ public final class Stability {
     verifier = new Verifier(scope.station.counters, keys, scope.roster.everyone(), tracer);
     sites = new Sites(scope.roster);
     slack = new Slack(scope, subtree, sites.members(sites.of(scope.me)));
-    collector = new SiteCollector(scope, sites, subtree, verifier);
+    collector = new SiteCollector(scope, subtree, verifier);
     siteSender = new SiteSender(scope, sites, subtree, history.tags(), collector);
   }
 
@@ -118,7 +118,7 @@ public final class Stability {
       }
       case ReceiptFrame.Totals _ -> {}
       case ReceiptFrame.Slack word -> slack.receive(from, word.room(), fromParent);
-      case ReceiptFrame.SiteSums part -> collector.onSums(place, part.sums());
+      case ReceiptFrame.SiteSums part -> collector.onSums(part.checksum(), part.sums());
       case ReceiptFrame.EarlyTotals early ->
           collector.passDown(fromParent ? early.sums() : List.of());
       case ReceiptFrame.Trace trace -> tracer.onTrace(from, trace.position());

@@ -1,5 +1,8 @@
 package harrow.protocol.overlay;
 
+import harrow.protocol.api.Processors;
+import harrow.protocol.api.Counters;
+import harrow.protocol.api.Counter;
 import static harrow.protocol.station.Agenda.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -193,8 +196,25 @@ class BalancerTest {
     assertThat(top.children()).filteredOn(child -> sites.nodes.indexOf(child) >= 12).hasSize(kept);
   }
 
+  /** A9 */
   @Test
-  void aSurgeNarrowsTheTreeWithinASecond() {
+  void sitesThatHangFromTheRootsNeighboursStillTakeTheShortcut() {
+    Camp sites = new Camp(4, 4, _ -> new UplinkRate(10_000_000, UplinkRate.Source.DECLARED));
+    sites.formOnLocalNetwork();
+    Camp.Node top = sites.nodes.getFirst();
+    top.processors = new Processors(0, true, 1, 1, 1);
+    sites.chat(15 * SECOND);
+    assertThat(top.children()).filteredOn(child -> sites.nodes.indexOf(child) >= 4).hasSizeLessThan(3);
+
+    Counters counters = sites.nodes.getLast().internals().station().counters;
+    long before = counters.get(Counter.RECEIPTS_EARLY);
+    sites.chat(2 * SECOND);
+
+    assertThat(counters.get(Counter.RECEIPTS_EARLY) - before).isGreaterThanOrEqualTo(15);
+    assertThat(counters.get(Counter.RECEIPTS_FALSE)).isZero();
+  }
+
+  @Test void aSurgeNarrowsTheTreeWithinASecond() {
     root.overload(SECOND);
     surge(camp, 1);
 

@@ -181,7 +181,7 @@ final class Forgeries {
             new ReceiptFrame.Totals(view, 1, false, Signers.of(all), List.of(new TagSum(0, 1, 0))),
             new ReceiptFrame.Trace(view, 1),
             new ReceiptFrame.Slack(view, ReceiptFrame.Room.PROCESSORS),
-            new ReceiptFrame.SiteSums(view, List.of(new TagSum(0, 1, 0))),
+            new ReceiptFrame.SiteSums(view, 1, List.of(new TagSum(0, 1, 0))),
             new ReceiptFrame.EarlyTotals(view, List.of(new TagSum(0, 1, 0))),
             new ReceiptFrame.Parts(view, 1, List.of(new ReceiptFrame.Part(1, Signers.of(all), 0))),
             new Ack(view, 1, Signers.of(all), 0, 0, new long[1])));
