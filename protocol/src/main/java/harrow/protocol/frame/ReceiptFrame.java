@@ -22,7 +22,11 @@ public sealed interface ReceiptFrame extends StreamFrame {
         new Kind(3, Parts.class, Parts::read),
         new Kind(4, Slack.class, in -> new Slack(in.id(), Room.read(in))),
         new Kind(
-            5, SiteSums.class, in -> new SiteSums(in.id(), (int) in.fixed(Integer.BYTES), in.list(MAX_EARLY_SUMS, TagSum::read))),
+            5,
+            SiteSums.class,
+            in ->
+                new SiteSums(
+                    in.id(), (int) in.fixed(Integer.BYTES), in.list(MAX_EARLY_SUMS, TagSum::read))),
         new Kind(
             6,
             EarlyTotals.class,

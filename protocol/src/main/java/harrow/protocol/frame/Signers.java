@@ -91,8 +91,8 @@ public final class Signers {
   }
 
   /**
-   * Those of two sets add up to that of their {@link #plus}. So parts that make the whole view, each
-   * member once, can be told from any others that honest members send.
+   * Those of two sets add up to that of their {@link #plus}. So parts that make the whole view,
+   * each member once, can be told from any others that honest members send.
    */
   public int checksum() {
     BitSet places = places();

@@ -2,6 +2,7 @@ package harrow.protocol.ordering;
 
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
+import harrow.protocol.station.Level;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,10 @@ record Backpressure(Links links, Spreader spreader, Followers followers) {
         share,
         ample,
         !pressed && (isCongested() || (!ample && followers.anyLink(Link::isPeerLimited))));
+  }
+
+  boolean hasPressedChild() {
+    return followers.anyLink(link -> link.peerLevel() != Level.IDLE);
   }
 
   boolean isCongested() {

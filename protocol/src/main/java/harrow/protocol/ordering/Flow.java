@@ -89,7 +89,7 @@ final class Flow {
     admission = context.admission();
     limit = admission.limit;
     sampler = new RateSampler(log, limit);
-    rounds = new Rounds(station, followers);
+    rounds = new Rounds(station, backpressure);
     emptiedUs = bornUs;
     if (admission.setMembers(roster.size()) && !isLocal()) {
       admission.doubt();

@@ -22,13 +22,13 @@ final class Rounds {
 
   private final Agenda agenda;
   private final Load load;
-  private final Followers followers;
+  private final Backpressure backpressure;
   private long endedUs = Agenda.LONG_AGO;
 
-  Rounds(Station station, Followers followers) {
+  Rounds(Station station, Backpressure backpressure) {
     agenda = station.agenda;
     load = station.load;
-    this.followers = followers;
+    this.backpressure = backpressure;
   }
 
   /** All that was waiting has just been numbered. */
@@ -53,6 +53,6 @@ final class Rounds {
   private boolean isTimeDear() {
     return load.machinePercent() > Occupancy.AT_EASE
         || agenda.level() != Level.IDLE
-        || followers.anyLink(link -> link.peerLevel() != Level.IDLE);
+        || backpressure.hasPressedChild();
   }
 }

@@ -1,9 +1,8 @@
 package harrow.protocol.stability;
 
-import harrow.protocol.frame.Signers;
 import harrow.protocol.frame.ReceiptFrame;
+import harrow.protocol.frame.Signers;
 import harrow.protocol.frame.TagSum;
-import harrow.protocol.roster.Sites;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,7 +28,7 @@ final class SiteCollector {
   private static final class Open {
     long sum;
     int checksum;
-}
+  }
 
   private final Stability.Scope scope;
   private final int everyone;
@@ -50,8 +49,8 @@ final class SiteCollector {
   }
 
   /** Some members of one site have signed these. */
-void onSums(int checksum, List<TagSum> sums) {
-  List<TagSum> totals = new ArrayList<>(0);
+  void onSums(int checksum, List<TagSum> sums) {
+    List<TagSum> totals = new ArrayList<>(0);
     for (TagSum part : sums) {
       Open total = open.get(part.position());
       if (total == null && part.position() > stable && open.size() < MAX_OPEN) {
@@ -60,7 +59,7 @@ void onSums(int checksum, List<TagSum> sums) {
         latest = Math.max(latest, part.position());
       }
       if (total != null && total.checksum != everyone) {
-total.checksum += checksum;
+        total.checksum += checksum;
         total.sum = TagSum.plus(total.sum, part.sum());
         if (total.checksum == everyone) {
           totals.add(new TagSum(part.sender(), part.position(), total.sum));

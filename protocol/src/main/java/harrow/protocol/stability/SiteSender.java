@@ -15,9 +15,9 @@ import java.util.function.LongToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends this site's sums straight to the head of each entry's sender (A9). It does so at the
- * member from which the whole site hangs. Sums that go on up the tree with other sites' in them are of
- * no use for that, so each member below which another site hangs sends its own part of this one.
+ * Sends this site's sums straight to the head of each entry's sender (A9). It does so at the member
+ * from which the whole site hangs. Sums that go on up the tree with other sites' in them are of no
+ * use for that, so each member below which another site hangs sends its own part of this one.
  */
 final class SiteSender {
   private final Stability.Scope scope;
@@ -30,7 +30,7 @@ final class SiteSender {
   private final @Nullable Channel[] heads;
   private int reviewed = -1;
   private boolean speaks;
-private int checksum;
+  private int checksum;
   private long sent;
 
   SiteSender(

@@ -99,8 +99,8 @@ final class Slack {
       if (!branch.isIn(site)) {
         least = least.atMost(isAmple(branch.link) ? branch.room : Room.NONE);
       } else if (branch.reachesBeyond(site)) {
-least = least.atMost(branch.room);
-}
+        least = least.atMost(branch.room);
+      }
     }
     return least;
   }
@@ -121,10 +121,9 @@ least = least.atMost(branch.room);
    */
   boolean isAwaitedBy(Channel parent) {
     int place = scope.roster().indexOf(parent.name());
-    return (place >= 0 && !site.get(place)) || subtree.branches().stream().anyMatch(branch -> branch.reachesBeyond(site));
+    return (place >= 0 && !site.get(place))
+        || subtree.branches().stream().anyMatch(branch -> branch.reachesBeyond(site));
   }
-
-  
 
   private Room here() {
     long sinceUs = scope.station().nowUs() - HOLD_DOWN_US;

@@ -1,11 +1,11 @@
 package harrow.protocol.overlay;
 
-import harrow.protocol.api.Processors;
-import harrow.protocol.api.Counters;
-import harrow.protocol.api.Counter;
 import static harrow.protocol.station.Agenda.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harrow.protocol.api.Counter;
+import harrow.protocol.api.Counters;
+import harrow.protocol.api.Processors;
 import harrow.protocol.api.Result;
 import harrow.protocol.congestion.UplinkRate;
 import java.util.List;
@@ -204,7 +204,9 @@ class BalancerTest {
     Camp.Node top = sites.nodes.getFirst();
     top.processors = new Processors(0, true, 1, 1, 1);
     sites.chat(15 * SECOND);
-    assertThat(top.children()).filteredOn(child -> sites.nodes.indexOf(child) >= 4).hasSizeLessThan(3);
+    assertThat(top.children())
+        .filteredOn(child -> sites.nodes.indexOf(child) >= 4)
+        .hasSizeLessThan(3);
 
     Counters counters = sites.nodes.getLast().internals().station().counters;
     long before = counters.get(Counter.RECEIPTS_EARLY);
@@ -214,7 +216,8 @@ class BalancerTest {
     assertThat(counters.get(Counter.RECEIPTS_FALSE)).isZero();
   }
 
-  @Test void aSurgeNarrowsTheTreeWithinASecond() {
+  @Test
+  void aSurgeNarrowsTheTreeWithinASecond() {
     root.overload(SECOND);
     surge(camp, 1);
 

@@ -98,7 +98,8 @@ class ShortcutTest {
   @Test
   void aFalseSumOfASiteNeitherHidesTheTrueTotalNorAccusesTheRoot() {
     new Implant(head)
-        .rewrite(SiteSums.class, part -> new SiteSums(part.view(), part.checksum(), spoil(part.sums())));
+        .rewrite(
+            SiteSums.class, part -> new SiteSums(part.view(), part.checksum(), spoil(part.sums())));
 
     assertThat(confirm(leaf)).isBetween(400 * MS, 480 * MS);
     assertThat(leaf.count(Counter.RECEIPTS_FALSE)).isEqualTo(1);
