@@ -287,7 +287,6 @@ public final class Group {
       lives = work();
       holdsSends = outbox.mayHold();
       spanUs = seat.spanUs();
-      descendants = seat.descendants();
     } else {
       seat.acknowledge();
     }
@@ -310,6 +309,7 @@ public final class Group {
 
       passUs = NEVER;
       lives = pollAll();
+      descendants = seat.descendants();
       steerUs = agenda.turnDueUs();
       reviewUs = (Math.floorDiv(agenda.nowUs(), STEER_US) + 1) * STEER_US;
     } else {
