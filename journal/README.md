@@ -82,6 +82,8 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [`storm-1000` on 250 machines](storm-1000.md)
 - [Deep trees, and `storm-4000` on 1,000 machines](deep-trees.md)
 - [Forwarders: choose them by machine, and move few children](forwarders.md)
+- [One copy for each machine, and why the root's site is still drawn](one-copy.md)
+- [A root that keeps coming back](flapping.md)
 - [Calling the roll before the verdict](head-start.md)
 - [Early calls](early-calls.md)
 - [Dated ways, and who is left out](dated-ways.md)

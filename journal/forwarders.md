@@ -6,6 +6,8 @@ At `07192c7e` its wait p99 was 27.1 s under seed 1, and 16.2 s under seed 25. A 
 
 ## The design
 
+[One copy for each machine](one-copy.md) later made machines, and not members, the units that are dealt out.
+
 - Rank within a site goes by the machine's grade, and only the first node on a machine has its full grade.
 - The best third forward, one to a machine. The others are dealt out among them by price, which rises with how busy the machine is.
 - The loads go round within each group and site, so a liar reaches no other group. No node's figure depends on another's.
@@ -54,7 +56,6 @@ On a hundred random networks, two failed, as before. The median of their waits' 
 
 ## Left open
 
-- A member that comes from a narrow tree, or one with loads, keeps that shape under a new parent that has nothing to tell. It costs only time.
 - A forwarder that is starved keeps its children for about 7 s, since its own thread's load is averaged. Shedding's test allowed 5 s.
 - A grade rests on the readings before a member's first answer, which may be 10% out.
 
