@@ -29,6 +29,9 @@ final class Outpost {
   /** The incarnation of each member of the view, by its name. */
   private Map<String, String> members = Map.of();
 
+  /** The incarnation that wrote each device's report. */
+  private final Map<String, String> reportedAs = new HashMap<>();
+
   private final Map<String, Long> lastSeenMs = new HashMap<>();
   private boolean hasView;
   private boolean hasSnapshot;
@@ -94,6 +97,10 @@ final class Outpost {
     board.take(
         new Board.Post(
             value.key(), value.author(), value.stamp().text(), text, nowMs - ageMs(value)));
+    board
+        .reportOf(value.author())
+        .flatMap(post -> Report.parse(post.text()))
+        .ifPresent(report -> reportedAs.put(value.author(), report.incarnation()));
   }
 
   /**
@@ -112,9 +119,16 @@ final class Outpost {
     return hasSnapshot;
   }
 
-  /** Whether it has met the site, and has what those whom it met hold. */
+  /**
+   * Whether it has met the site, has what those whom it met hold, and has a report of each. One
+   * that has just started is in the view a moment before it reports.
+   */
   boolean isSettled(long nowMs) {
-    return hasMet() && !isFetching(nowMs);
+    return hasMet()
+        && !isFetching(nowMs)
+        && members.entrySet().stream()
+            .filter(member -> listed.contains(member.getKey()))
+            .allMatch(member -> member.getValue().equals(reportedAs.get(member.getKey())));
   }
 
   private boolean hasMet() {

@@ -56,6 +56,18 @@ class SurveyTest {
   }
 
   @Test
+  void aLookWaitsForTheReportOfADeviceThatHasJustStarted() {
+    Outpost valley = site("valley", List.of("ana"));
+    view(valley, List.of("ana/1"));
+    valley.onStore(0, new StoreEvent.CaughtUp(valley.group));
+    assertThat(valley.isSettled(0)).isFalse();
+
+    report(valley, "ana", OPS, Duration.ZERO);
+
+    assertThat(valley.isSettled(0)).isTrue();
+  }
+
+  @Test
   void timeForWhichThisNodeWasSwitchedOffCounts() {
     Outpost valley = site("valley", List.of("ana"));
     view(valley, List.of("ana/1"));
