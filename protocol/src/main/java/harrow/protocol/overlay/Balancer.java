@@ -161,7 +161,7 @@ public final class Balancer {
     // On a thin uplink one parent must plan and pace all the far copies (O10).
     boolean mayMove = isInSite(child.link) || station.nowUs() - slackUs < Promised.HEAL_US;
     Loads theirs = mayMove ? loads : Loads.NONE;
-    if (child.fan != fan || !theirs.equals(child.loads)) {
+    if (child.fan != fan || !Objects.equals(theirs, child.loads)) {
       child.fan = fan;
       child.loads = theirs;
       List<Placing.Share> shares = new ArrayList<>();
