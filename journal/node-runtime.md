@@ -28,7 +28,7 @@ So that bar needs segmentation offload, which [stays off](quarter-runs.md), and 
 
 | change | by itself |
 | --- | --- |
-| The heap's first 32 MB in huge pages (`HugeHeap`) | 2.6% ± 1.3, by collapsing the pages of running nodes and comparing each with itself. It costs about 5 MB, and up to 10 at the largest node. |
+| The start of the heap in huge pages (`HugeHeap`) | 2.6% ± 1.3, by collapsing the pages of running nodes and comparing each with itself. With 32 MB kept, which all figures here have, the largest node grew from 61 to 72 MB. The bar is 70, so 24 are kept. |
 | `memmove` for the runtime's loops (`NativeCopies`) | Copying fell from 3.1 to about 1.7% of the steady profile, and from 6 to about 3% of a flood. |
 | A young generation that grows to 48 MB under pressure, and never shrinks below 8 MB of new objects (`YoungSize`) | A fixed 64 MB took a flood from 9.9 to 9.1 µs a delivery, and a deep one from 11.8 to 8.9. The collector fell from 3.6 to 2.7% of the steady profile. A flooded node is 25 to 30 MB larger. |
 | One `sendmmsg` for a poll (`BatchSender`) | 9.1 to 8.8 µs in a flood, in one run, which is within the noise. It is meant for a tunnel's program, which each packet could wake in turn. That was not measured apart. |

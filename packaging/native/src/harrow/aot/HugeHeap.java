@@ -21,7 +21,7 @@ import org.graalvm.word.WordFactory;
  */
 final class HugeHeap extends PosixVirtualMemoryProvider {
   /** What a busy node uses. Memory beyond it still goes back to the system when it is free. */
-  private static final int KEPT_BYTES = 32 << 20;
+  private static final int KEPT_BYTES = 24 << 20;
 
   private static final int MADV_HUGEPAGE = 14;
 
