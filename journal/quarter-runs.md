@@ -40,3 +40,8 @@ These are observations from one run's logs, which list only views and bottleneck
 - **The crash of the busiest node was not slow to mend.** It had made the busy group's first view. All 299 others had a new one within 1.73 s, but sends waited up to 11 s.
   Four seconds after that view the group blamed the uplink of one valley's head, although no uplink was capped. So that head seems to have taken its own delays, or the backlog's burst, for congestion. Early calls no longer trust such a measure, but the pace of sending does.
 - Just over half of all views were prepared, against 2% before. Members changed their ideal parent 19,126 times in 190 s, which is about once for each membership.
+
+## After the first run at full size
+
+**The question.** [That run](where-time-goes.md) showed that the lab had been filling the cores in every run of crashes. What is left of the quarter's tail without it?
+And does one copy for each machine save what [the C loop](price-of-a-packet.md) promised? The simulator charges such copies in full, so only machines can say.
