@@ -132,6 +132,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [What a packet costs on the machines of the large runs](price-of-a-packet.md)
 - [What the lab takes from a one-core machine](lab-cost.md)
 - [What a delivery costs](delivery-cost.md)
+- [Doing less for each message](message-path.md)
 - [What a node spends outside the protocol](node-runtime.md)
 - [The quarter storm, on machines](quarter-runs.md)
 - [Where the time goes in `storm-4000`](where-time-goes.md)
