@@ -35,6 +35,7 @@ A heartbeat alone would take over ten minutes to show a cut. The view says withi
 Its age is the time for which nodes have held it, which needs no clock, and which the store tells only of a value that expires. So reports expire after a year. After a holder's reboot that count is short, and the stamp is asked too.
 
 A change must last two looks, 10 s apart, and changes are paced by a bucket of six that refills every two minutes. Without the first rule, each short split would have every device of a large group write to every disk of its site.
+`relief-300` has not been run with a fleet, since the lab's nodes have no such settings. The bucket allows its 300 devices about 2,100 reports, each to at most 30 neighbours, beside its 337,500 messages.
 
 ## What carries an instruction
 

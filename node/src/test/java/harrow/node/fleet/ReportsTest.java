@@ -54,6 +54,16 @@ class ReportsTest {
   }
 
   @Test
+  void norDoesAnyTroubleThatOnlyOneLookSees() {
+    ana.troubles = List.of("a full buffer");
+    region.run(10 * SECOND);
+    ana.troubles = List.of();
+    region.run(MINUTE);
+
+    assertThat(ana.originated).isEmpty();
+  }
+
+  @Test
   void aDeviceThatKeepsChangingReportsEveryTwoMinutesAndItsLastStateComes() {
     for (int i = 0; i < 120; i++) {
       ana.troubles = List.of("trouble " + i);
