@@ -86,6 +86,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [A root that keeps coming back](flapping.md)
 - [Calling the roll before the verdict](head-start.md)
 - [Early calls](early-calls.md)
+- [Losses first](losses-first.md)
 - [Dated ways, and who is left out](dated-ways.md)
 - [One silent link speaks for a site, and what a storm is made of](lookout.md)
 - [Cuts through sites, at 600 ms](cuts-through-sites.md)
