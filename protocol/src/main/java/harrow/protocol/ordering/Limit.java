@@ -146,12 +146,13 @@ final class Limit {
 
   /**
    * A view has ended with an entry unacknowledged for that long. If that is late, its flush will be
-   * too, and the next views must leave less to flush.
+   * too, and the next views must leave less to flush. Only an ample path's horizon outlasts a
+   * verdict, so on any other this may be a crash's doing.
    */
   void onViewEnded(long delayUs, double allowed) {
-    if (delayUs > horizonUs()) {
+    if (isAmple() && delayUs > Math.max(horizonUs(), AMPLE_HORIZON_US)) {
       onSample(0, delayUs, allowed);
-      overrunUs = delayUs > AMPLE_HORIZON_US ? agenda.nowUs() : overrunUs;
+      overrunUs = agenda.nowUs();
     }
   }
 

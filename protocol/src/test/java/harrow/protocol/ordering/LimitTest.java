@@ -212,6 +212,19 @@ class LimitTest {
   }
 
   @Test
+  void soDoesAnyOnAThinPathWhereVerdictsAreSlow() {
+    limit.setPath(CONGESTED);
+    poll(0, 0);
+    long first = limit.weight();
+
+    agenda.moveTo(5 * SECOND);
+    sampler.onEnded(agenda.nowUs());
+    limit.onNewView();
+
+    assertThat(limit.weight()).isEqualTo(first);
+  }
+
+  @Test
   void aBusySequencersIdleMomentDoesNotShortenAnAmplePathsHorizon() {
     Limit.Path path = new Limit.Path(50 * MS, 1_000_000, 100_000, true, true);
     limit.onPressed();
