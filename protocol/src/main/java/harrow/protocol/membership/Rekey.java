@@ -223,7 +223,7 @@ final class Rekey {
     List<Channel> children =
         tree.children().stream()
             .<Channel>map(child -> child.link)
-            .filter(link -> isCalled(link, call.cause(), call.heard()))
+            .filter(link -> isCalled(link, call))
             .toList();
     long passOnUs = station.nowUs() + (calls.take(station.nowUs()) ? 0 : SECOND / CALLS_A_SECOND);
     Attempt attempt =
@@ -245,20 +245,21 @@ final class Rekey {
 
   /**
    * V26: others' sends wait for a call, and a newcomer may be cold or still vetting its parent. So
-   * where a second view is cheap, one is called only once it has reported, and never for a loss.
+   * where a second view is cheap, a loss leaves it out, and a merge does until it has reported.
    */
-  private boolean isCalled(Channel link, Cause cause, RollCallFrame.Heard heard) {
+  private boolean isCalled(Channel link, Call call) {
     if (probation.keepsWaiting(link)) {
       return false;
     }
     if (!(views.current() instanceof View view)
         || !view.stability().hasSlack()
-        || view.lists(link)) {
+        || view.roster().indexOf(link.name()) >= 0) {
       return true;
     }
-    return (cause != Cause.LOSS || view.id() != heard.view())
-        && tree.child(link) instanceof Tree.Child child
-        && child.report != null;
+    boolean hasReported = tree.child(link) instanceof Tree.Child child && child.report != null;
+    return call.early()
+        ? hasReported
+        : call.cause() != Cause.LOSS || view.id() != call.heard().view();
   }
 
   private Bases bases() {
@@ -300,8 +301,7 @@ final class Rekey {
   void childAdded(Channel child) {
     probation.onAttached(child);
     preparation.onChildAdded(child);
-    if (rollCall() instanceof RollCall current
-        && isCalled(child, current.cause(), current.heard())) {
+    if (rollCall() instanceof RollCall current && isCalled(child, current.call())) {
       current.include(child, views.current() instanceof View view && view.lists(child));
     }
   }
@@ -309,7 +309,7 @@ final class Rekey {
   void childReported(Channel child) {
     if (rollCall() instanceof RollCall current
         && !current.called().contains(child)
-        && isCalled(child, current.cause(), current.heard())) {
+        && isCalled(child, current.call())) {
       current.include(child, false);
     }
   }

@@ -469,6 +469,10 @@ final class RollCall {
         && heard().places().get(view.placeOf(peer));
   }
 
+  Call call() {
+    return call;
+  }
+
   Heard heard() {
     return call.heard();
   }
