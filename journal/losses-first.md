@@ -60,6 +60,7 @@ So a fault now costs little more than its verdict. Of a near one, 218 ms pass be
 
 - **Members were left out.** With only the longer limit, a deputy decided its prepared view 20 ms before the old root's invitation came by a way round. At 250 ms, 15 of 70 partial cuts under traffic had a short view, against none.
   A root that replaces the sequencer now waits three and a half round trips from its suspicion, and none of the 70 has one.
+- **Passing by an unreported newcomer in every call.** A device that attached and never reported was then never called, and so never recorded (V13). Only early calls do so now. The figures above are from before that.
 - **Holding sends while the tree lacks the sequencer,** and not only while the way is in doubt. A new root is sure of its place only just before it decides, so no test could tell the difference. Removed.
 - **Searches that retry after 125 ms.** Most far targets need a dial, whose repeat costs exchanges just when all sites search at once. Searches now end about when the verdict comes. Not built.
 - **Quicker beats on quiet links** would gain about 100 ms by our estimate, since the probes take nearly as long, for twice the beats. Not built.
