@@ -45,3 +45,5 @@ These are observations from one run's logs, which list only views and bottleneck
 
 **The question.** [That run](where-time-goes.md) showed that the lab had been filling the cores in every run of crashes. What is left of the quarter's tail without it?
 And does one copy for each machine save what [the C loop](price-of-a-packet.md) promised? The simulator charges such copies in full, so only machines can say.
+
+**Another question,** for 75 machines: do ticks that coincide within a machine share the tunnel's wake-ups? No run on one machine has a tunnel.
