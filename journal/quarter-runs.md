@@ -46,4 +46,18 @@ These are observations from one run's logs, which list only views and bottleneck
 **The question.** [That run](where-time-goes.md) showed that the lab had been filling the cores in every run of crashes. What is left of the quarter's tail without it?
 And does one copy for each machine save what [the C loop](price-of-a-packet.md) promised? The simulator charges such copies in full, so only machines can say.
 
-**Another question,** for 75 machines: do ticks that coincide within a machine share the tunnel's wake-ups? No run on one machine has a tunnel.
+**The answer** is [one run](results/quarter/one-copy.json) of `864fc840`, with some throw-away logging, on other machines and under the same seed. It kept every promise, and nearly met the bar.
+Its changes were not run apart: the lab's events, one copy for each machine, windows that outlast a crash, and more early calls. Their own pages have what each gains in the simulator.
+
+| | `b1d55d70` | `864fc840` |
+| --- | --- | --- |
+| wait p50; p99; longest, ms | 616; 4,358; 31,863 | 510; 2,080; 9,542 |
+| calm wait p99, ms | 1,558 | 1,174 |
+| median split; median heal; slowest heal, ms | 1,656; 1,728; 8,233 | 1,348; 1,398; 8,031 |
+| views prepared, % | 53 | 86 |
+| machines busy, %; of which outside the nodes and the lab | 54; 22 | 46; 17 |
+
+A third of the slowest hundredth was in one group of 255, whose root was in a convoy that kept being cut off. Two large groups in five had their root in a convoy, since the site was drawn by hash.
+
+Seventy-five machines were also asked whether ticks that coincide within a machine share the tunnel's wake-ups, since no run on one machine has a tunnel.
+In two pairs of calm runs they took the median from 376 to 348 ms and from 364 to 337, and the p99 from 918 to 655 and from 694 to 614. The machines were no less busy: 43 and 43% against 44 and 40.
