@@ -29,6 +29,10 @@ record Backpressure(Links links, Spreader spreader, Followers followers) {
         !pressed && (isCongested() || (!ample && followers.anyLink(Link::isPeerLimited))));
   }
 
+  boolean hasFarChild() {
+    return followers.anyLink(Link::isFar);
+  }
+
   boolean hasPressedChild() {
     return followers.anyLink(link -> link.peerLevel() != Level.IDLE);
   }

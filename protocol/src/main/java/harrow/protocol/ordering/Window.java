@@ -1,0 +1,153 @@
+package harrow.protocol.ordering;
+
+import static harrow.protocol.station.Agenda.SECOND;
+
+import harrow.protocol.api.Payload;
+import harrow.protocol.roster.Rank;
+import harrow.protocol.roster.Roster;
+import harrow.protocol.stability.Stability;
+import harrow.protocol.station.Level;
+import harrow.protocol.station.Station;
+
+/**
+ * How much a view's sequencer may number just now (O8). All that it numbers must be flushed before
+ * the next key is used, so it numbers no more than the group is known to carry in time.
+ *
+ * <p>That knowledge is the group's {@link Limit}, which outlasts views. This keeps it measured, and
+ * uses less of it while some member's way is in doubt.
+ */
+final class Window {
+  /** A way that has not been measured is trusted with one of the longest messages. */
+  private static final long FIRST_WEIGHT = Payload.MAX_BYTES;
+
+  private final Station station;
+  private final Roster roster;
+  private final Log log;
+  private final Stability stability;
+  private final Followers followers;
+  private final Backpressure backpressure;
+  private final Limit limit;
+  private final RateSampler sampler;
+  private final long bornUs;
+  private long roundTripUs;
+  private boolean followsUnsettled;
+
+  /** Whether a site has come, and no view has carried much to it since. */
+  private boolean hasUntriedSite;
+
+  /** What the log had carried when every member was last in the tree. */
+  private long fedWeight;
+
+  Window(View.Context context, View.Parts parts, Followers followers, Backpressure backpressure) {
+    station = context.station();
+    roster = parts.roster();
+    log = parts.log();
+    stability = parts.stability();
+    this.followers = followers;
+    this.backpressure = backpressure;
+    limit = context.admission().limit;
+    sampler = new RateSampler(log, limit);
+    bornUs = station.nowUs();
+  }
+
+  /** The view has been installed, after that one. */
+  void follow(Window old, boolean hasNewSites, boolean numbers) {
+    followsUnsettled = !old.stability.isSettled();
+    hasUntriedSite = hasNewSites || (old.hasUntriedSite && old.log.freed() < 4 * FIRST_WEIGHT);
+    if (numbers) {
+      limit.setPath(path());
+      limit.onNewView();
+      // A member that has only now become the sequencer has measured nothing but this.
+      limit.onCarried(
+          old.log.carried() * (double) SECOND / Math.max(SECOND, station.nowUs() - old.bornUs));
+      if (hasNewSites) {
+        limit.onNewSite();
+      }
+    }
+  }
+
+  /** Learns from the latest acknowledgements. It must come before anything more is numbered. */
+  void measure(long spanUs) {
+    roundTripUs = spanUs;
+    log.onAcknowledged(followers.acknowledgedByAll());
+    limit.setPath(path(), sampler.oldestUs(station.nowUs()));
+    sampler.poll(station.nowUs());
+    fedWeight = leavesAMemberBehind() ? fedWeight : log.carried();
+  }
+
+  /** How much more may be numbered. The {@link Sequencer} also keeps each priority to its limit. */
+  long room() {
+    long room = limit.pacedRoom();
+    if (leavesAMemberBehind()) {
+      room = Math.min(room, fedWeight + FIRST_WEIGHT - log.carried());
+    }
+    if (leavesAMemberBehind() || awaitsKeys()) {
+      room = Math.min(room, limit.weightBesideKeys() - log.carried() + log.acknowledgedWeight());
+    }
+    if (startsSlowly()) {
+      room = Math.min(room, FIRST_WEIGHT + 2 * log.acknowledgedWeight() - log.carried());
+    }
+    return room;
+  }
+
+  void onNumbered(long weight) {
+    limit.onNumbered(weight);
+    sampler.onNumbered(station.nowUs());
+  }
+
+  /** Nothing more will be numbered. */
+  void onEnded() {
+    sampler.onEnded(station.nowUs());
+  }
+
+  /** Ranks put each site's members side by side (T1). */
+  boolean isLocal() {
+    return Rank.sameSite(roster.get(0).rank(), roster.get(roster.size() - 1).rank())
+        && !backpressure.hasFarChild();
+  }
+
+  /**
+   * No link holds the numbering back for a member that is out of the tree, yet it must fetch it
+   * all. On an ample path it soon will, so the others go on.
+   */
+  private boolean leavesAMemberBehind() {
+    return isUnfed() && !limit.isAmple();
+  }
+
+  private boolean awaitsKeys() {
+    return isStillUnsettled() || (station.isChangingViews && backpressure.carriesRollCall());
+  }
+
+  /**
+   * The window doubles in each round trip, as in TCP, while nothing is known of the way to some
+   * site. A view that not all acknowledged has measured none of it. And no link of this member's
+   * feels a site that hangs from one of its neighbours, until the heads say that all have room.
+   */
+  private boolean startsSlowly() {
+    boolean untried = followsUnsettled && !limit.isAmple();
+    boolean blind = hasUntriedSite && !backpressure.hasFarChild() && !stability.hasSlack();
+    return (untried || blind) && !isLocal();
+  }
+
+  private Limit.Path path() {
+    if (isLocal()) {
+      return Backpressure.localPath(roundTripUs);
+    }
+    boolean pressed = station.agenda.level() != Level.IDLE;
+    if (pressed) {
+      limit.onPressed();
+    }
+    Limit.Path path = backpressure.path(roundTripUs, pressed);
+    boolean behind = stability.subtree().acknowledgedByMe() < log.end() && stability.isSettled();
+    // The links say nothing of a member that is out of the tree, or has yet to finish a flush.
+    return behind || (path.ample() && (isUnfed() || isStillUnsettled())) ? path.doubted() : path;
+  }
+
+  private boolean isUnfed() {
+    return stability.isSettled() && followers.covered().cardinality() < roster.size();
+  }
+
+  private boolean isStillUnsettled() {
+    return followsUnsettled && !stability.isSettled();
+  }
+}
