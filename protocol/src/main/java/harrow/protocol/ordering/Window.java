@@ -120,12 +120,13 @@ final class Window {
 
   /**
    * The window doubles in each round trip, as in TCP, while nothing is known of the way to some
-   * site. A view that not all acknowledged has measured none of it. And no link of this member's
-   * feels a site that hangs from one of its neighbours, until the heads say that all have room.
+   * site. A view that not all acknowledged has measured none of it, though an ample path to the same
+   * sites keeps its earlier measure. And no link of this member's feels a site that hangs from one
+   * of its neighbours.
    */
   private boolean startsSlowly() {
-    boolean untried = followsUnsettled && !limit.isAmple();
-    boolean blind = hasUntriedSite && !backpressure.hasFarChild() && !stability.hasSlack();
+    boolean untried = followsUnsettled && (hasUntriedSite || !limit.isAmple());
+    boolean blind = hasUntriedSite && !backpressure.hasFarChild();
     return (untried || blind) && !isLocal();
   }
 
