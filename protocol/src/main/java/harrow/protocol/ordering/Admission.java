@@ -77,9 +77,13 @@ public final class Admission {
     onTimeUs = Promised.FADE_US + 2 * roundTripUs;
   }
 
-  /** Returns whether this member was alone until now. */
+  /**
+   * Returns whether this member was alone until now. The senders of each side of a merge have
+   * earned a whole limit, so the sides must share the one that is left.
+   */
   boolean setMembers(int count) {
     boolean alone = members == 1;
+    own *= Math.min(1, (double) members / count);
     members = count;
     return alone;
   }

@@ -46,6 +46,16 @@ class AdmissionTest {
     assertThat(admission.admits(PERISHABLE, 0, 27_000)).isFalse();
   }
 
+  @Test
+  void whenFiveSidesMergeEachKeepsAFifthOfWhatItEarned() {
+    admission.onEntry(400, true);
+
+    admission.setMembers(500);
+
+    assertThat(admission.admits(PERISHABLE, 0, 5000)).isTrue();
+    assertThat(admission.admits(PERISHABLE, 0, 6000)).isFalse();
+  }
+
   /** Its share is 100 bytes, so one message of 400 must last it four times its delay. */
   @Test
   void aShareOfLessThanAMessageMakesItsSenderPause() {
