@@ -120,9 +120,9 @@ final class Window {
 
   /**
    * The window doubles in each round trip, as in TCP, while nothing is known of the way to some
-   * site. A view that not all acknowledged has measured none of it, though an ample path to the same
-   * sites keeps its earlier measure. And no link of this member's feels a site that hangs from one
-   * of its neighbours.
+   * site. A view that not all acknowledged has measured none of it, though an ample path to the
+   * same sites keeps its earlier measure. And no link of this member's feels a site that hangs from
+   * one of its neighbours.
    */
   private boolean startsSlowly() {
     boolean untried = followsUnsettled && (hasUntriedSite || !limit.isAmple());
