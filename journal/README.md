@@ -57,6 +57,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [Streams begin with a digest of the revocations](revocation-digests.md)
 - [Naming the devices that trouble a group without being listed](unlisted-devices.md)
 - [Asking before trusting](asking-before-trusting.md)
+- [A site that restarts](a-site-restarts.md)
 - [One attempt, or one node's word, is no proof](silence-and-one-word.md)
 - [One key for a name, revoked for ever](one-key-for-a-name.md)
 - [Enrolling from a roster](roster.md)

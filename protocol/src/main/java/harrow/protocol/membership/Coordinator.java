@@ -12,6 +12,7 @@ import harrow.protocol.frame.TreeFrame.Pace;
 import harrow.protocol.frame.TreeFrame.Report;
 import harrow.protocol.ordering.View;
 import harrow.protocol.overlay.Muster;
+import harrow.protocol.overlay.Scout;
 import harrow.protocol.overlay.Tree;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Promised;
@@ -141,8 +142,8 @@ final class Coordinator {
     size = 0;
   }
 
-  /** Why to call the roll now, if at all. The expected are missing members that may yet return. */
-  @Nullable Cause poll(@Nullable View view, Report summary, int expected) {
+  /** Why to call the roll now, if at all. The scout knows who may yet return. */
+  @Nullable Cause poll(@Nullable View view, Report summary, Scout scout) {
     if (view != null && view.isSettled()) {
       unsettledCalls = 0;
     }
@@ -158,13 +159,13 @@ final class Coordinator {
     boolean needless = summary.need() == Need.NONE || (view == null && size == 1);
     neededSinceUs = needless ? NEVER : Math.min(neededSinceUs, agenda.nowUs());
     stuckSinceUs = summary.pace() != Pace.STUCK ? NEVER : Math.min(stuckSinceUs, agenda.nowUs());
-    Cause cause = view == null ? firstView(summary) : nextView(view, summary, expected);
+    Cause cause = view == null ? firstView(summary) : nextView(view, summary, scout);
     if (cause == null || !agenda.due(calledUs + RETRY_GAP_US)) {
       return null;
     }
     calledUs = agenda.nowUs();
     merging = cause == Cause.MERGE;
-    expectsAny = expected > 0;
+    expectsAny = scout.expected() > 0;
     unsettledCalls = Math.min(unsettledCalls + 1, MAX_DOUBLINGS);
     return cause;
   }
@@ -179,7 +180,7 @@ final class Coordinator {
     return !knowsPeers || agenda.due(sinceUs + ALONE_US);
   }
 
-  private @Nullable Cause nextView(View view, Report summary, int expected) {
+  private @Nullable Cause nextView(View view, Report summary, Scout scout) {
     int staying = view.roster().size() - summary.departed().cardinality();
     if (summary.covered().cardinality() < view.roster().size()) {
       BitSet unheard = view.roster().everyone();
@@ -220,10 +221,11 @@ final class Coordinator {
               : Cause.RETRY;
       case MERGE -> {
         boolean isOverdue = agenda.nowUs() - splitUs < AFTER_SPLIT_US;
-        boolean seemsWhole = size >= staying + expected;
+        // A node that is starting says that it is absent (R6), so all of the missing count here.
+        int missing = scout.missing().size();
         yield hasStayed()
-                && hasGathered(seemsWhole || isOverdue)
-                && (isOverdue || expected == 0 || !awaitsArrivals(summary, seemsWhole))
+                && hasGathered(isOverdue || size >= staying + scout.expected())
+                && (isOverdue || missing == 0 || !awaitsArrivals(summary, size >= staying + missing))
             ? Cause.MERGE
             : null;
       }

@@ -382,7 +382,7 @@ final class Seat implements Surroundings {
       Cause cause =
           rekey.awaitsPreparation(summary)
               ? null
-              : coordinator.poll(views.current(), summary, overlay.scout.expected());
+              : coordinator.poll(views.current(), summary, overlay.scout);
       if (cause == null && views.open() != null && credentials.areOverdue()) {
         // V20: the audit brings the credential, or shows who invented its holder.
         cause = Cause.RETRY;

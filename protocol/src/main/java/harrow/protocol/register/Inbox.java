@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Registrations from one neighbour that wait to be checked, mostly for want of a credential. */
 final class Inbox {
@@ -22,6 +23,9 @@ final class Inbox {
   private final Map<String, Registration> waiting = new LinkedHashMap<>();
   private boolean overflowed;
 
+  /** A view that is known to list the devices of all that wait. */
+  private @Nullable Roster listedIn;
+
   Inbox(Station station, Registrar registrar, Register register, Link from) {
     this.station = station;
     this.registrar = registrar;
@@ -31,6 +35,7 @@ final class Inbox {
 
   void addAll(List<byte[]> registrations) {
     int most = registrar.mostWaiting();
+    listedIn = registrations.isEmpty() ? listedIn : null;
     for (byte[] encoded : registrations) {
       Registration registration = new Registration(encoded);
       if (waiting.size() < most) {
@@ -82,10 +87,12 @@ final class Inbox {
 
   /** Whether something may still be learned here of a device that is not in that view. */
   boolean mayConcernAbsent(Roster roster) {
-    return overflowed
-        || (!waiting.isEmpty()
-            && waiting.values().stream()
-                .anyMatch(each -> !register.isListed(each.credential(), roster)));
+    if (!waiting.isEmpty()
+        && !roster.equals(listedIn)
+        && waiting.values().stream().allMatch(each -> register.isListed(each.credential(), roster))) {
+      listedIn = roster;
+    }
+    return overflowed || !(waiting.isEmpty() || roster.equals(listedIn));
   }
 
   boolean isEmpty() {

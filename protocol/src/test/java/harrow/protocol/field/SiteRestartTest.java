@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Memory;
+import harrow.protocol.frame.TreeFrame;
 import harrow.protocol.station.Promised;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -22,8 +23,41 @@ class SiteRestartTest {
   @ParameterizedTest
   @ValueSource(strings = {"a", "b", "c", "d"})
   void theGroupThatStayedMergesOnce(String prefix) {
-    List<Machine> hub = site("hub", 2);
     List<Machine> valley = site(prefix, 3);
+    Machine first = formAndLose(valley);
+
+    valley.get(0).start(first, valley.get(1)).join(GROUP);
+    valley.get(1).start(first, valley.get(0)).join(GROUP);
+    field.run(1800 * MS);
+    valley.get(2).start(first, valley.get(0)).join(GROUP);
+    field.awaitView(Promised.SPLIT_US, field.machines);
+
+    assertThat(first.all(Event.View.class)).hasSize(1);
+  }
+
+  /** A node says that it is absent while it waits for a peer's revocations (R6). */
+  @Test
+  void evenIfTheLastHasSaidThatItIsAbsent() {
+    List<Machine> valley = site("a", 3);
+    Machine first = formAndLose(valley);
+    Machine late = valley.getLast().start(first, valley.getFirst());
+    field.run(SECOND);
+    field.machines.stream()
+        .filter(each -> !valley.contains(each))
+        .forEach(hub -> late.say(hub, new TreeFrame.Absent(GROUP)));
+
+    valley.get(0).start(first, valley.get(1)).join(GROUP);
+    valley.get(1).start(first, valley.get(0)).join(GROUP);
+    field.run(1800 * MS);
+    late.join(GROUP);
+    field.awaitView(Promised.SPLIT_US, field.machines);
+
+    assertThat(first.all(Event.View.class)).hasSize(1);
+  }
+
+  /** Returns a member of the site that stays, whose view has carried a message. */
+  private Machine formAndLose(List<Machine> valley) {
+    List<Machine> hub = site("hub", 2);
     Machine first = hub.getFirst().start().join(GROUP);
     hub.getLast().start(first).join(GROUP);
     valley.forEach(each -> each.start(first, valley.getFirst()).join(GROUP));
@@ -34,15 +68,8 @@ class SiteRestartTest {
     first.send();
     field.run(SECOND);
     first.forgetEvents();
-
     valley.forEach(each -> each.disk = Memory.EMPTY);
-    valley.get(0).start(first, valley.get(1)).join(GROUP);
-    valley.get(1).start(first, valley.get(0)).join(GROUP);
-    field.run(1800 * MS);
-    valley.get(2).start(first, valley.get(0)).join(GROUP);
-    field.awaitView(Promised.SPLIT_US, field.machines);
-
-    assertThat(first.all(Event.View.class)).hasSize(1);
+    return first;
   }
 
   @Test
