@@ -30,4 +30,6 @@ Knocks every few seconds from every node broke the figures for idle traffic, and
 **Cost.** A join or a heal takes up to 2 s longer while any peer is off, or 3 s if that may be a relay, and a node's first meeting on a local network 1.25 s. A call that passes an unvetted edge holds the group's sends for as long.
 In `merge-storm` the link fails again in mid-merge, and the last fragments meet 3 s after that. Its slowest heal is therefore about 6 s, against a bar of 5 s. Sharing one wait among devices that come close together might keep the bar, but is B702 again.
 
+A peer that has a session is now asked by [one query](bugs/B1632-repeated-questions-on-thin-uplinks.md), and searched for only if it does not answer.
+
 **What is left.** Only the two members at a new edge ask. While it waits, the device learns the ranks on its way to the root, and the contacts by which trees find each other, but [nothing of the register](bugs/B1020-unvetted-device-learns-who-belongs.md).
