@@ -4,6 +4,7 @@ import static harrow.security.mesh.Mesh.GROUP;
 
 import harrow.protocol.api.Address;
 import harrow.protocol.frame.Frame;
+import harrow.protocol.frame.Signers;
 import harrow.protocol.frame.NodeFrame;
 import harrow.protocol.frame.RollCallFrame;
 import harrow.protocol.frame.StreamFrame;
@@ -130,6 +131,7 @@ final class Forger {
       case "String" -> choices.oneOf(texts);
       case "Address" -> choices.oneOf(addresses);
       case "BitSet" -> bits();
+      case "Signers" -> new Signers(Stream.generate(this::bits).limit(choices.below(4)).toList());
       case "Member" ->
           new Member(
               GROUP,
