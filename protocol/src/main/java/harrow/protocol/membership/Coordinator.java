@@ -225,7 +225,9 @@ final class Coordinator {
         int missing = scout.missing().size();
         yield hasStayed()
                 && hasGathered(isOverdue || size >= staying + scout.expected())
-                && (isOverdue || missing == 0 || !awaitsArrivals(summary, size >= staying + missing))
+                && (isOverdue
+                    || missing == 0
+                    || !awaitsArrivals(summary, size >= staying + missing))
             ? Cause.MERGE
             : null;
       }

@@ -9,7 +9,9 @@ import harrow.protocol.overlay.Overlay;
 import harrow.protocol.overlay.Tree;
 import harrow.protocol.station.Agenda;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,7 @@ final class Latecomers {
   private final Views views;
   private final Rekey rekey;
   private final Set<Latecomer> known = new LinkedHashSet<>();
+  private final Map<Channel, Long> movedUs = new LinkedHashMap<>();
   private long attempt;
 
   /** A parent that this member has let go of, and until when it may be expected to follow (T4). */
@@ -55,6 +58,31 @@ final class Latecomers {
     if (tree.child(child) != null) {
       noteIfListed(child);
     }
+  }
+
+  /** That child has moved, perhaps to where a call has already passed. */
+  void onDetached(Channel child) {
+    movedUs.values().removeIf(this::isLongAgo);
+    if (tree.child(child) != null) {
+      movedUs.put(child, agenda.nowUs());
+    }
+  }
+
+  /**
+   * Before an answer to the root of another view, which would not miss them. Their new parent can
+   * name their view only once they have vetted it (R7), which may be too late.
+   */
+  void noteThoseThatMoved() {
+    if (!movedUs.isEmpty()
+        && rekey.collecting() instanceof RollCall call
+        && call.heard().view() != views.id()) {
+      movedUs.values().removeIf(this::isLongAgo);
+      movedUs.keySet().forEach(this::noteIfListed);
+    }
+  }
+
+  private boolean isLongAgo(long atUs) {
+    return agenda.nowUs() - atUs > tree.roundTripUs();
   }
 
   /** T4: that parent cannot carry this member, and is to hang from it instead. */

@@ -57,6 +57,7 @@ final class Rekey {
   private final Preparation preparation;
   private final Handover handover;
   private final LatestFlush latestFlush;
+  private final Stranded stranded;
   private final Attempts taken = new Attempts(ATTEMPTS_REMEMBERED);
 
   /** A site that is renamed during a roll call is listed as it ranked when the tree was built. */
@@ -90,6 +91,7 @@ final class Rekey {
     this.views = views;
     this.host = host;
     proposer = new Proposer(station, group, views, spoilers, host);
+    stranded = new Stranded(group);
     handover = new Handover(group, tree);
     latestFlush = new LatestFlush(station, tree, views, spoilers);
     preparation = new Preparation(station, group, tree, views, host, spoilers);
@@ -225,6 +227,7 @@ final class Rekey {
             .<Channel>map(child -> child.link)
             .filter(link -> isCalled(link, call))
             .toList();
+    stranded.dismissAllBut(children);
     long passOnUs = station.nowUs() + (calls.take(station.nowUs()) ? 0 : SECOND / CALLS_A_SECOND);
     Attempt attempt =
         new Attempt(
@@ -502,6 +505,7 @@ final class Rekey {
   private void abandonRollCall(boolean mayBeSpoilt) {
     if (rollCall() instanceof RollCall current) {
       current.withdraw();
+      stranded.note(current);
       current.erase();
       probation.review(current, mayBeSpoilt && current.isClosed());
       phase = phase.flushing() instanceof Flushing flushing ? flushing : new Idle();

@@ -244,6 +244,7 @@ final class Seat implements Surroundings {
 
   @Override
   public boolean awaitsArrivals(boolean mayCallAgain) {
+    latecomers.noteThoseThatMoved();
     boolean seeks = attendance.awaitsAnyBut(mayCallAgain ? latecomers.places() : new BitSet());
     return leaving
         || overlay.selector.isAboutToCross()

@@ -74,7 +74,10 @@ final class TreeReceiver {
         tree.addChild(from);
         rekey.childAdded(from);
       }
-      case TreeFrame.Detach _ -> losses.dropChild(from);
+      case TreeFrame.Detach _ -> {
+        latecomers.onDetached(from);
+        losses.dropChild(from);
+      }
       case TreeFrame.Check _ -> {
         if (tree.child(from) instanceof Tree.Child child) {
           overlay.offers.onCheck(child);

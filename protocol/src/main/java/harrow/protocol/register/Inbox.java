@@ -89,7 +89,8 @@ final class Inbox {
   boolean mayConcernAbsent(Roster roster) {
     if (!waiting.isEmpty()
         && !roster.equals(listedIn)
-        && waiting.values().stream().allMatch(each -> register.isListed(each.credential(), roster))) {
+        && waiting.values().stream()
+            .allMatch(each -> register.isListed(each.credential(), roster))) {
       listedIn = roster;
     }
     return overflowed || !(waiting.isEmpty() || roster.equals(listedIn));

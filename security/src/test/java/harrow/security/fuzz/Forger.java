@@ -4,9 +4,9 @@ import static harrow.security.mesh.Mesh.GROUP;
 
 import harrow.protocol.api.Address;
 import harrow.protocol.frame.Frame;
-import harrow.protocol.frame.Signers;
 import harrow.protocol.frame.NodeFrame;
 import harrow.protocol.frame.RollCallFrame;
+import harrow.protocol.frame.Signers;
 import harrow.protocol.frame.StreamFrame;
 import harrow.protocol.roster.Incarnation;
 import harrow.protocol.roster.Member;
