@@ -61,6 +61,8 @@ It has a view every 2 s for 12 s. Each numbers a quarter of the limit and leaves
 **Shares must add up after a merge.** Each side's senders had earned a third of the limit among themselves. So when five sides of a flood merged, they sealed 490 kB for a path of 40 kB/s, and ordinary sends waited 20 s behind it.
 Now what a sender has earned shrinks as the group grows. With that, and 4 on ample paths only, the flooded 9103 went from 7.3 to 5.4, and 9155 from 9.1 to 9.2 with one needless view. Perishable floods through several faults still make others wait 15 s or more.
 
+**A slow start counted an acknowledgement that left the far site out.** That site's report had overtaken it. The window tripled, and the flush made a heal late in 6 of 400 draws of `hunt-805534`. It now waits for all signers, and none of 300 was late.
+
 ## Real nodes
 
 The six nodes of [B545](bugs/B545-starved-root.md), one with 2% of a core, missed no message in five runs of five on the JVM and a full machine. Their longest waits were 44, 30, 28, 3 and 8 s.

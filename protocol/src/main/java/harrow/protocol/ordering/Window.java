@@ -69,7 +69,11 @@ final class Window {
   /** Learns from the latest acknowledgements. It must come before anything more is numbered. */
   void measure(long spanUs) {
     roundTripUs = spanUs;
-    log.onAcknowledged(followers.acknowledgedByAll());
+    // A report of a far site can overtake its parent's earlier acknowledgement, which speaks for
+    // the near members alone. Taken for the site's, that would triple a slow start's window.
+    if (!startsSlowly() || stability.subtree().signerCount() == roster.size()) {
+      log.onAcknowledged(followers.acknowledgedByAll());
+    }
     limit.setPath(path(), sampler.oldestUs(station.nowUs()));
     sampler.poll(station.nowUs());
     fedWeight = leavesAMemberBehind() ? fedWeight : log.carried();

@@ -123,6 +123,11 @@ public final class Subtree {
     return signers;
   }
 
+  /** How many members the latest acknowledgements speak for, which may lag behind the reports. */
+  public int signerCount() {
+    return signers().places().cardinality();
+  }
+
   public long acknowledgedByMe() {
     return acknowledgedByMe;
   }
