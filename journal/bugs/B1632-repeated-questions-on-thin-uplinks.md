@@ -26,4 +26,7 @@ What was kept asks six remembered peers, as two rounds did before. In the whole 
 
 **Cost.** Behind a narrow uplink, a merge waits about 3 s instead of 1.65 s while a peer is really off.
 
+**On real nodes,** B1085's case let the revoked device in at none of 16 returning nodes. In an earlier run it did so at one of seven. Those JVMs had the lowest priority, on cores that a compiler was using.
+That node had no session with its informed peer, so it sent no query. We suppose that the peer stalled for longer than the 250 ms that a local network is given, but did not show it.
+
 **Test.** `QueryTest`, and `LostQuestionsTest` as before.
