@@ -62,6 +62,7 @@ The cores were full: a quarter went on checking the signatures of groups that ha
 - **Not gathering packets** for a resting peer: p50 365 against 369, for 4% more packets.
 - **Shortcuts in spite of busy heads,** among eight sites or fewer. The simulated runs never came to that case.
 - **Steering a quiet leaf every 500 ms.** Other parts rely on those steers: in one network of `CorroborationTest` a node then knew its missing members too late.
+- **As many pair keys in a starved node's poll as in any.** After a site restarts on empty disks its groups' receipts take 1 to 2 s. Among 352 simulated nodes the wait p99 was 1,346 ms against 1,403, and the heal no sooner: the keys wait for the processor, and not for the quota (O11).
 - **The JVM** showed 3% for the short turn, within the noise of `lab/scripts/node-cost`, whose variants get unequal shares of the forwarders.
 
 ## What was not built

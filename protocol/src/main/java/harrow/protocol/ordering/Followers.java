@@ -68,7 +68,7 @@ public final class Followers {
       if (other != follower
           && other.acknowledged() <= follower.branch.acknowledged()
           && other.branch.counts()
-          && other.link.isFar() == link.isFar()) {
+          && other.branch.leavesSite() == follower.branch.leavesSite()) {
         return false;
       }
     }

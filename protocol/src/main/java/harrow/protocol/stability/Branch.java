@@ -33,6 +33,9 @@ public final class Branch {
   /** Whether it covers anybody, and so has a term in every sum. */
   boolean counts;
 
+/** Whether any of those is in another site than this member. */
+boolean leavesSite;
+
   // What it has said of its subtree, and been told of the view (A10).
   Room room = Room.NONE;
   int slackChanges;
@@ -112,9 +115,8 @@ public final class Branch {
     return covered;
   }
 
-  /** Whether it covers anybody outside those places, which lie side by side. */
-  boolean reachesBeyond(BitSet site) {
-    return counts && !(site.get(covered.nextSetBit(0)) && site.get(covered.length() - 1));
+  public boolean leavesSite() {
+    return leavesSite;
   }
 
   boolean isIn(BitSet places) {

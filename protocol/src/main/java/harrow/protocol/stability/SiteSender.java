@@ -67,7 +67,7 @@ final class SiteSender {
       Signers signers = Signers.of(scope.me());
       boolean hasGuests = false;
       for (Branch branch : subtree.branches()) {
-        if (branch.reachesBeyond(site)) {
+        if (branch.leavesSite) {
           hasGuests = true;
         } else if (branch.counts) {
           near.add(branch);

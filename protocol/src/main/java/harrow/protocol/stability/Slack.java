@@ -98,7 +98,7 @@ final class Slack {
     for (Branch branch : subtree.branches()) {
       if (!branch.isIn(site)) {
         least = least.atMost(isAmple(branch.link) ? branch.room : Room.NONE);
-      } else if (branch.reachesBeyond(site)) {
+      } else if (branch.leavesSite) {
         least = least.atMost(branch.room);
       }
     }
@@ -122,7 +122,7 @@ final class Slack {
   boolean isAwaitedBy(Channel parent) {
     int place = scope.roster().indexOf(parent.name());
     return (place >= 0 && !site.get(place))
-        || subtree.branches().stream().anyMatch(branch -> branch.reachesBeyond(site));
+        || subtree.branches().stream().anyMatch(branch -> branch.leavesSite);
   }
 
   private Room here() {

@@ -62,12 +62,14 @@ public final class Stability {
     this.senderAt = senderAt;
     keys = new Keyring(scope.station, scope.roster, scope.me);
     history = new History(keys, commitment, scope.roster.size(), scope.me);
-    subtree = new Subtree(scope.me, history.tags());
+    sites = new Sites(scope.roster);
+BitSet site = sites.members(sites.of(scope.me));
+subtree = new Subtree(scope.me, site, history.tags());
     router = new TotalRouter(scope.view, subtree);
     tracer = new Tracer(scope, keys, subtree);
     verifier = new Verifier(scope.station.counters, keys, scope.roster.everyone(), tracer);
-    sites = new Sites(scope.roster);
-    slack = new Slack(scope, subtree, sites.members(sites.of(scope.me)));
+    
+    slack = new Slack(scope, subtree, site);
     collector = new SiteCollector(scope, subtree, verifier);
     siteSender = new SiteSender(scope, sites, subtree, history.tags(), collector);
   }

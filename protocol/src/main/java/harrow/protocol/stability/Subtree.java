@@ -22,6 +22,7 @@ public final class Subtree {
   private static final int KEPT_WHEN_TRACED = 4096;
 
   private final int me;
+private final BitSet site;
   private final SumWindow own;
   private final List<Branch> branches = new ArrayList<>();
   private long acknowledgedByMe;
@@ -32,7 +33,9 @@ public final class Subtree {
   private @Nullable Signers signers;
   private @Nullable BitSet covered;
 
-  Subtree(int me, SumWindow own) {
+  /** The site is this member's, whose places lie side by side (T1). */
+Subtree(int me, BitSet site, SumWindow own) {
+this.site = site;
     this.me = me;
     this.own = own;
   }
@@ -51,6 +54,7 @@ public final class Subtree {
     branch.owed.or(arrived);
     branch.covered = places;
     branch.counts = !places.isEmpty();
+branch.leavesSite = branch.counts && !(site.get(places.nextSetBit(0)) && site.get(places.length() - 1));
     branch.onStable(stable, kept);
     onChanged();
   }

@@ -1,5 +1,6 @@
 package harrow.protocol.ordering;
 
+import harrow.protocol.api.Processors;
 import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -52,7 +53,8 @@ class MessageCostTest {
           bytes -= allocated() - before;
         }
       };
-  private long packets;
+  private double machineBusy;
+private long packets;
   private long polls;
   private long bytes;
   private long sent;
@@ -71,6 +73,13 @@ class MessageCostTest {
   /** Each node has about the deliveries of one of relief-300. */
   @Test
   void manyGroupsAcrossSites() {
+    check(new Load(4, 4, 40 * MS, 8, 700), new Cost(18.9, 9.15, 102_200));
+  }
+
+  /** The same where sequencers number in rounds (O20). */
+  @Test
+  void manyGroupsOnMachinesThatAreHalfBusy() {
+    machineBusy = 0.5;
     check(new Load(4, 4, 40 * MS, 8, 700), new Cost(18.9, 9.15, 102_200));
   }
 
@@ -142,7 +151,11 @@ class MessageCostTest {
     }
 
     @Override
-    public void receive(long nowUs, Address from, byte[] datagram) {
+public Processors processors() {
+return new Processors(0, true, 1, 1, machineBusy);
+}
+
+@Override public void receive(long nowUs, Address from, byte[] datagram) {
       long before = allocated();
       super.receive(nowUs, from, datagram);
       bytes += allocated() - before;
