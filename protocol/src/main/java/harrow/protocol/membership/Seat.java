@@ -399,7 +399,7 @@ final class Seat implements Surroundings {
         }
         rekey.advance();
       }
-    } else {
+    } else if (view != null || rekey.isUnderWay() || !isTryingAParent()) {
       coordinator.standDown();
     }
     if (views.open() instanceof View open) {
@@ -407,6 +407,14 @@ final class Seat implements Surroundings {
     }
     unlisted.poll();
     credentials.poll();
+  }
+
+  /**
+   * V1: a joiner that others hang from may try one stale offer after another, each for a round trip.
+   * It goes on gathering meanwhile, or every try would begin its wait for them anew.
+   */
+  private boolean isTryingAParent() {
+    return tree.parent() instanceof Tree.Edge parent && parent.isOnTrial(station.nowUs());
   }
 
   /** V19: a parent that is not in the view may never call, nor let anybody else. */
