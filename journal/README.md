@@ -232,6 +232,7 @@ The reports of the large runs are in [results/](results).
 - [B1632](bugs/B1632-repeated-questions-on-thin-uplinks.md): the repeated questions of R7 cost needless views on thin uplinks
 - [B1860](bugs/B1860-relays-in-use-are-lost.md): sides stayed apart once the relays in use were lost
 - [B1861](bugs/B1861-newcomer-waits-for-an-abandoned-attempt.md): a newcomer waited 16 s for an attempt that had been abandoned
+- [B1940](bugs/B1940-offers-carried-opening-markers.md): an offer to a new parent carried a view's opening markers
 - [B252](bugs/B252-two-addresses-take-the-cookies.md): junk from two addresses takes all the cookies
 - [B273](bugs/B273-normal-waits-behind-bulk.md): a long `normal` send waits behind another group's `bulk`
 - [B276](bugs/B276-costly-exchange-of-revocations.md): sides exchange many times the revocations in which they differ

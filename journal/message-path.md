@@ -46,6 +46,8 @@ These are from the simulator, with 80 nodes on one-core machines, one run each. 
 | no turn for a child's sums unless it was the last: whole turns, in thousands; calm p50 | 392; 364 | 311; 365 |
 | the shortcuts (A9): calm p50 and p99, among 152 nodes | 444, 748 | 369, 610 |
 
+In `MessageCostTest`, whose 16 nodes never rest, rounds take a message from 18.3 packets to 9.8, from 8.9 polls to 5.4, and from 98 kB of allocation to 71.
+
 **Rounds** put the batching where it is paid for once. A rest at a forwarder is paid on each of a message's twelve or more hops.
 
 **The shortcuts** served about 60% of messages in these runs, and 21% in `storm-4000`. One cause is that a busy root deals other sites to its neighbours, which ended them for the whole view. Those neighbours now send their own parts of the site's sums.
@@ -70,3 +72,8 @@ The cores were full: a quarter went on checking the signatures of groups that ha
 - **A log in wire form, and links that pull.** Near children already share one encoding, and all coding is under 2%. An entry that is a slice would also keep its whole frame alive, which the bounds on memory (O9) would have to count.
 - **Chunks and payloads without copies.** They are a sixth of what the engine allocates, and we expect 1 to 2% of a node.
 - **Totals straight from a head to the sender.** That saves two rests, and forwarders now hardly rest.
+
+## Late heals on long paths
+
+`hunt-4719` had needless views in 9 of 120 draws, most of them heals whose last view came after the deadline. A restarted joiner of the best rank tried stale offers, and each try began its gathering anew.
+It now goes on gathering, which gave 9 of 200, and 7 of 200 with other changes. Before all of these changes it was 5 of 200, and in the baseline 1 of 280, so an older cause remains.

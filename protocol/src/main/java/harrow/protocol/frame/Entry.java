@@ -62,7 +62,7 @@ public record Entry(int sender, Priority priority, long counter, byte[] sealed) 
   }
 
   /** One of the markers that a view's terms put at its beginning (A5). No frame carries those. */
-  private boolean isImplied() {
+  public boolean isImplied() {
     return counter == 0 && sealed.length == 0;
   }
 

@@ -410,8 +410,8 @@ final class Seat implements Surroundings {
   }
 
   /**
-   * V1: a joiner that others hang from may try one stale offer after another, each for a round trip.
-   * It goes on gathering meanwhile, or every try would begin its wait for them anew.
+   * V1: a joiner that others hang from may try one stale offer after another, each for a round
+   * trip. It goes on gathering meanwhile, or every try would begin its wait for them anew.
    */
   private boolean isTryingAParent() {
     return tree.parent() instanceof Tree.Edge parent && parent.isOnTrial(station.nowUs());

@@ -52,6 +52,9 @@ final class Upward {
   /** Sends the part of a log that the parent lacks and the link has room for. Returns its end. */
   static long offer(long view, Log log, Link parent, long heldByParent) {
     long after = Math.max(heldByParent, log.start());
+    while (after < log.end() && log.get(after + 1).isImplied()) {
+      after++;
+    }
     for (int room = parent.room(true); room > 0 && after < log.end(); ) {
       List<Entry> batch = log.batch(after, log.end());
       new StreamFrame.Ordered(view, after + 1, -1, batch).sendTo(parent);

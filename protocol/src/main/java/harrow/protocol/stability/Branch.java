@@ -33,8 +33,8 @@ public final class Branch {
   /** Whether it covers anybody, and so has a term in every sum. */
   boolean counts;
 
-/** Whether any of those is in another site than this member. */
-boolean leavesSite;
+  /** Whether any of those is in another site than this member. */
+  boolean leavesSite;
 
   // What it has said of its subtree, and been told of the view (A10).
   Room room = Room.NONE;

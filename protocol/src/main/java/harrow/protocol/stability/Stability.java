@@ -63,12 +63,12 @@ public final class Stability {
     keys = new Keyring(scope.station, scope.roster, scope.me);
     history = new History(keys, commitment, scope.roster.size(), scope.me);
     sites = new Sites(scope.roster);
-BitSet site = sites.members(sites.of(scope.me));
-subtree = new Subtree(scope.me, site, history.tags());
+    BitSet site = sites.members(sites.of(scope.me));
+    subtree = new Subtree(scope.me, site, history.tags());
     router = new TotalRouter(scope.view, subtree);
     tracer = new Tracer(scope, keys, subtree);
     verifier = new Verifier(scope.station.counters, keys, scope.roster.everyone(), tracer);
-    
+
     slack = new Slack(scope, subtree, site);
     collector = new SiteCollector(scope, subtree, verifier);
     siteSender = new SiteSender(scope, sites, subtree, history.tags(), collector);

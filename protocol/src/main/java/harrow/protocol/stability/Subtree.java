@@ -22,7 +22,7 @@ public final class Subtree {
   private static final int KEPT_WHEN_TRACED = 4096;
 
   private final int me;
-private final BitSet site;
+  private final BitSet site;
   private final SumWindow own;
   private final List<Branch> branches = new ArrayList<>();
   private long acknowledgedByMe;
@@ -34,8 +34,8 @@ private final BitSet site;
   private @Nullable BitSet covered;
 
   /** The site is this member's, whose places lie side by side (T1). */
-Subtree(int me, BitSet site, SumWindow own) {
-this.site = site;
+  Subtree(int me, BitSet site, SumWindow own) {
+    this.site = site;
     this.me = me;
     this.own = own;
   }
@@ -54,7 +54,8 @@ this.site = site;
     branch.owed.or(arrived);
     branch.covered = places;
     branch.counts = !places.isEmpty();
-branch.leavesSite = branch.counts && !(site.get(places.nextSetBit(0)) && site.get(places.length() - 1));
+    branch.leavesSite =
+        branch.counts && !(site.get(places.nextSetBit(0)) && site.get(places.length() - 1));
     branch.onStable(stable, kept);
     onChanged();
   }

@@ -1,6 +1,5 @@
 package harrow.protocol.ordering;
 
-import harrow.protocol.api.Processors;
 import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +12,7 @@ import harrow.protocol.Engine;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Payload;
+import harrow.protocol.api.Processors;
 import harrow.protocol.api.Result;
 import harrow.protocol.api.Send;
 import harrow.protocol.network.Computer;
@@ -54,7 +54,7 @@ class MessageCostTest {
         }
       };
   private double machineBusy;
-private long packets;
+  private long packets;
   private long polls;
   private long bytes;
   private long sent;
@@ -80,7 +80,7 @@ private long packets;
   @Test
   void manyGroupsOnMachinesThatAreHalfBusy() {
     machineBusy = 0.5;
-    check(new Load(4, 4, 40 * MS, 8, 700), new Cost(18.9, 9.15, 102_200));
+    check(new Load(4, 4, 40 * MS, 8, 700), new Cost(10.2, 5.6, 75_000));
   }
 
   private void check(Load load, Cost budget) {
@@ -151,11 +151,12 @@ private long packets;
     }
 
     @Override
-public Processors processors() {
-return new Processors(0, true, 1, 1, machineBusy);
-}
+    public Processors processors() {
+      return new Processors(0, true, 1, 1, machineBusy);
+    }
 
-@Override public void receive(long nowUs, Address from, byte[] datagram) {
+    @Override
+    public void receive(long nowUs, Address from, byte[] datagram) {
       long before = allocated();
       super.receive(nowUs, from, datagram);
       bytes += allocated() - before;

@@ -5,6 +5,7 @@ import static harrow.protocol.station.Agenda.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.protocol.frame.Entry;
+import harrow.protocol.frame.StreamFrame;
 import harrow.protocol.frame.StreamFrame.Submit;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -51,6 +52,25 @@ class UpwardTest {
     add(MOVER, 3, 9);
     add(MOVER, 1, 9);
     assertThat(numbered()).isEqualTo(9);
+  }
+
+  /** B1940: every member has those already, and would drop the whole frame. */
+  @Test
+  void anOfferLeavesOutTheMarkersThatOpenAView() {
+    Family kin = new Family();
+    Log log = new Log(0);
+    log.extend(1, List.of(Entry.marker(0, 0), Entry.marker(1, 0), new Entry(1, 1, new byte[20])));
+    kin.child.onPoll =
+        parent -> {
+          Upward.offer(1, log, parent, 0);
+          kin.child.onPoll = _ -> {};
+        };
+    kin.network.run(SECOND);
+
+    assertThat(kin.parent.heard)
+        .singleElement()
+        .isInstanceOfSatisfying(
+            StreamFrame.Ordered.class, run -> assertThat(run.first()).isEqualTo(3));
   }
 
   @Test
