@@ -77,6 +77,7 @@ public final class Group {
   private boolean holdsSends;
 
   private long spanUs;
+  private int children;
   private int descendants;
   private long leaveUs = NEVER;
   private long leftByUs = NEVER;
@@ -292,7 +293,7 @@ public final class Group {
     }
     acknowledges = false;
     blocked = station.agenda.retries() > retries;
-    station.agenda.onGroupTurn(spanUs, descendants);
+    station.agenda.onGroupTurn(spanUs, children, descendants);
     return lives;
   }
 
@@ -309,6 +310,7 @@ public final class Group {
 
       passUs = NEVER;
       lives = pollAll();
+      children = seat.childCount();
       descendants = seat.descendants();
       steerUs = agenda.turnDueUs();
       reviewUs = (Math.floorDiv(agenda.nowUs(), STEER_US) + 1) * STEER_US;

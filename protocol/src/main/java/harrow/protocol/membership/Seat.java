@@ -278,6 +278,10 @@ final class Seat implements Surroundings {
     coordinator.noteIfFruitless();
   }
 
+  int childCount() {
+    return tree.children().size();
+  }
+
   /** How many members hang below this one, as its children last reported. */
   int descendants() {
     int count = 0;

@@ -110,9 +110,9 @@ public final class Agenda {
     return clock.isShort() ? clock.level() : Level.IDLE;
   }
 
-  /** A group is being polled. Its tree has that longest round trip, and so many members below. */
-  public void onGroupTurn(long spanUs, int descendants) {
-    clock.onTurn(spanUs, descendants);
+  /** A group is being polled. Its tree has that longest round trip, and so many members below, of which so many are children. */
+  public void onGroupTurn(long spanUs, int children, int descendants) {
+    clock.onTurn(spanUs, children, descendants);
   }
 
   /** Whether that time has come. If it has not, there will be a poll when it does. */

@@ -8,9 +8,12 @@ import static harrow.protocol.station.Agenda.TICK_US;
  * Turns the {@link Load} into the interval between a node's polls, and the {@link Level} that
  * stands for it (L14, L20), as a network card moderates its interrupts.
  *
- * <p>A longer interval saves wake-ups and packets, and delays the node and all below it. So the
+ * <p>A longer interval saves wake-ups and packets, and delays the node and all its children. So the
  * interval is the processor time that batching could still save for each of them, at a price that
  * rises as the machine fills. A longer interval lowers both factors, so it settles.
+ *
+ * <p>A machine with time to spare counts all members below the node, since all wait for it. A fuller
+ * one must not: its heads would fill it, and their children's too, with polls and short packets.
  */
 final class BatchClock {
   /**
@@ -27,27 +30,27 @@ final class BatchClock {
 
   /**
    * A confirmation waits for the slowest member, so a node that rests longer than its peers delays
-   * whole groups. Beyond this the price is therefore halved.
+   * whole groups. Beyond this, an easy machine therefore halves the price.
    */
   private static final long USUAL_US = TICK_US + Level.LOW.cycleUs();
 
-  /** Beyond this, a machine has too little left to catch up after a fault. */
-  private static final double ROOMY_MACHINE = 0.72;
+  /** Up to here a machine has time to spend on shorter waits. It has none once it is not roomy. */
+  private static final double EASY_MACHINE = 0.5;
 
-  /** Each further step doubles the price, so that on a full machine even a root rests. */
-  private static final double DOUBLING_MACHINE = 0.045;
+  /** Beyond this, a machine has too little left to catch up after a fault. */
+  private static final double ROOMY_MACHINE = 0.65;
 
   /** A node is short of time by its own measure beyond this overhead for one member, or in all. */
   private static final double EASY_SHARE = 0.1;
 
   private static final double FULL_SHARE = 0.5;
 
-  /** Each further step of either doubles the price. */
+  /** Each further step of any of those doubles the price. */
   private static final double DOUBLING_SHARE = 0.08;
 
   /**
-   * The round trip and the descendants are averages over so many turns of groups, so the busiest
-   * count most.
+   * The round trip and the children are averages over so many turns of groups, so the busiest count
+   * most.
    */
   private static final int TURNS = 32;
 
@@ -66,11 +69,12 @@ final class BatchClock {
   /** A message waits for a parent several times, and its cycle takes much of its interval. */
   private static final long PARENTS_LONGEST_US = TICK_US + Level.MEDIUM.cycleUs();
 
-  /** The mean of the descendants wanders from one poll to the next, and this spans a few. */
+  /** The mean of the children wanders from one poll to the next, and this spans a few. */
   private static final long HOLD_DOWN_US = 3 * LEAFS_LONGEST_US;
 
   private final Load load;
   private long spanUs = SPAN_PARTS * TICK_US;
+  private double children;
   private double descendants;
   private boolean uplinkLimited;
   private long thriftUs;
@@ -91,8 +95,9 @@ final class BatchClock {
     measuredUs = nowUs;
   }
 
-  void onTurn(long groupSpanUs, int groupDescendants) {
+  void onTurn(long groupSpanUs, int groupChildren, int groupDescendants) {
     descendants += (groupDescendants - descendants) / TURNS;
+    children += (groupChildren - children) / TURNS;
     spanUs += (Math.min(groupSpanUs, SPAN_PARTS * TICK_US) - spanUs) / TURNS;
   }
 
@@ -130,22 +135,26 @@ final class BatchClock {
   /** No node chooses an interval whose cycle would pass for starvation, be it a leaf. */
   private long longestUs() {
     double nearness = 3.0 * load.busyPercent() / Load.LEISURELY_PERCENT - 2;
-    double likeAParent = Math.clamp(Math.max(descendants, nearness), 0, 1);
+    double likeAParent = Math.clamp(Math.max(children, nearness), 0, 1);
     return LEAFS_LONGEST_US - (long) (likeAParent * (LEAFS_LONGEST_US - PARENTS_LONGEST_US));
   }
 
   private void setPrice() {
-    long pricedUs = (long) (PRICE_US * load.wasteShare() / (1 + descendants));
-    thriftUs = Math.clamp(USUAL_US, pricedUs / 2, pricedUs);
+    double savingUs = PRICE_US * load.wasteShare();
+    double frugalUs = savingUs / (1 + children);
+    double sharedUs = savingUs / (1 + descendants);
+    double quickUs = Math.clamp(USUAL_US, sharedUs / 2, sharedUs);
+    double ease =
+        Math.clamp((ROOMY_MACHINE - load.machineShare()) / (ROOMY_MACHINE - EASY_MACHINE), 0, 1);
+    thriftUs = (long) (frugalUs + ease * (quickUs - frugalUs));
     double overhead = load.overheadShare();
-    double excess = Math.max(overhead / (1 + descendants) - EASY_SHARE, overhead - FULL_SHARE);
-    ownStretch = doubled(excess / DOUBLING_SHARE);
-    stretch =
-        Math.max(ownStretch, doubled((load.machineShare() - ROOMY_MACHINE) / DOUBLING_MACHINE));
+    ownStretch =
+        stretchFor(Math.max(overhead / (1 + children) - EASY_SHARE, overhead - FULL_SHARE));
+    stretch = Math.max(ownStretch, stretchFor(load.machineShare() - ROOMY_MACHINE));
   }
 
-  private static double doubled(double times) {
-    return StrictMath.pow(2, Math.max(0, times));
+  private static double stretchFor(double excessShare) {
+    return StrictMath.pow(2, Math.max(0, excessShare) / DOUBLING_SHARE);
   }
 
   private static Level levelOf(long intervalUs) {

@@ -22,7 +22,8 @@ class BatchClockTest {
   private final Agenda agenda = new Agenda(0);
   private long spanUs = WIDE_SPAN_US;
   private long workUs;
-  private int descendants;
+  private int children;
+  private int deeper;
   private int packetBytes = 100;
   private boolean uplinkIsLimited;
 
@@ -49,27 +50,32 @@ class BatchClockTest {
   }
 
   @Test
-  void aSlowLeafRestsNoLongerThanItsPeersWhileTheMachineHasRoom() {
+  void aSlowLeafRestsNoLongerThanItsPeersWhileItsMachineHasTimeToSpare() {
     workUs = 1500;
-    machineIsBusy(0.7);
+    machineIsBusy(0.45);
     pollsIn(15 * SECOND, 0);
     assertThat(pollsIn(SECOND, 0)).isEqualTo(40);
     assertThat(agenda.shortage()).isEqualTo(Level.IDLE);
   }
 
   @Test
-  void onAFullMachineEvenARootRests() {
-    workUs = 3 * MS;
-    descendants = 100;
-    machineIsBusy(1);
-    pollsIn(20 * SECOND, 0);
-    assertThat(pollsIn(SECOND, 0)).isBetween(20L, 25L);
+  void aHeadHurriesForItsWholeSiteOnlyWhileItsMachineHasTimeToSpare() {
+    workUs = 2 * MS;
+    children = 3;
+    deeper = 44;
+    machineIsBusy(0.45);
+    pollsIn(15 * SECOND, 0);
+    assertThat(pollsIn(SECOND, 0)).isGreaterThan(150);
+
+    machineIsBusy(0.65);
+    pollsIn(15 * SECOND, 0);
+    assertThat(pollsIn(SECOND, 0)).isLessThan(60);
   }
 
   @Test
   void aParentWithTheSameCostsHardlyRests() {
     workUs = 500;
-    descendants = 20;
+    children = 20;
     pollsIn(3 * SECOND, 0);
     assertThat(pollsIn(SECOND, 0)).isGreaterThan(200);
     assertThat(agenda.level()).isEqualTo(Level.IDLE);
@@ -78,7 +84,7 @@ class BatchClockTest {
   @Test
   void aParentDoesNotFillItsCoreWithPolls() {
     workUs = 15 * MS;
-    descendants = 40;
+    children = 40;
     pollsIn(5 * SECOND, 0);
     assertThat(agenda.load.busyPercent()).isLessThan(75);
   }
@@ -174,7 +180,7 @@ class BatchClockTest {
     assertThat(pollsIn(SECOND, 0)).isEqualTo(10);
     assertThat(agenda.shortage()).isEqualTo(Level.FULL);
 
-    descendants = 4;
+    children = 4;
     pollsIn(15 * SECOND, 0);
     assertThat(pollsIn(SECOND, 0)).isBetween(20L, 25L);
   }
@@ -259,7 +265,7 @@ class BatchClockTest {
       long nextUs = Math.max(agenda.wakeUs(), agenda.nowUs() + Math.max(workUs, INPUT_GAP_US));
       agenda.moveTo(nextUs + lateUs);
       assertThat(agenda.beginPoll()).isTrue();
-      agenda.onGroupTurn(spanUs, descendants);
+      agenda.onGroupTurn(spanUs, children, children + deeper);
       agenda.load.onPacket(packetBytes);
       agenda.endPoll(uplinkIsLimited);
       agenda.heldUp(agenda.nowUs() + workUs, workUs);
