@@ -54,23 +54,39 @@ Two things were wrong with its law. It weighed a node's children, though a head 
 | and packets for a peer at `LOW` gather for 15 ms, not 5 | 358, 578; 48% | 426, 760; 53% |
 | and no rest over 24 ms while the machine has room | 329, 544; 51% | 371, 718; 55% |
 | and room up to 78% | | 343, 695; 56% |
-| **as built:** half the price beyond 25 ms, room up to 72%, and a steeper price after that | | 374, 681; 55% |
+| half the price beyond 25 ms, room up to 72%, and a steeper price after that | | 374, 681; 55% |
 
-The hard limit of 24 ms made a leaf with cycles of 3 ms count as short of time, so it became a lower price. The steeper price makes even a root rest on a full machine.
+The hard limit of 24 ms made a leaf with cycles of 3 ms count as short of time, so it became a lower price. The steeper price was to make even a root rest on a full machine.
 So this is mostly a move along the same curve, and about two points of a core better than lowering the price.
 An overloaded `storm-96`, cut to 36 s, stayed as bad as it was: p99 27 and 27 s before, 23 and 29 after, with two late views before and three after in the second seed.
+
+**That was too bold for hot sites.** In `hot-valley`, whose cores are 74 to 81% busy, it added a point of load and saved nothing in the tail. Seed 614 had a p99 of 14.4 s with it, 9.1 without, and 10.4 as built; seed 619 had 24.8 with it and 23.4 as built.
+**As built,** the new law holds up to 50% busy, the old one from 65%, and a blend between. The table was not run again for that.
+Seed 614 had 1.8 s at `c122eb14` and 4.0 at `42cc4270`, so most of that loss has another cause. Its slowest sends wait 17 to 19 s to be numbered. Dropping what `Limit` learns from an overdue view changed nothing.
 
 **On one large machine no gain in the median showed.** `node-cost`'s shallow trees went from 204 to 214 ms at `40e7adce` to 218 to 228 at `42cc4270`, which also numbers in rounds. The p99 went from 391 to 473 to 345 to 417.
 A node slept twice as often, and took 0.049 to 0.053 cores for 0.054 to 0.055.
 
 ## Ticks that are aligned within a machine
 
-`dev/alternatives/aligned-ticks.patch` has the nodes of one core poll on a common beat of 20 ms, the first node 2 ms ahead of the others.
+The nodes of one core poll on a common beat of 20 ms, the first node 2 ms ahead of the others.
 With 16 real nodes pinned four to a core, aligned and other cores in one run and then swapped, a draft cost 8 to 9% less for like work. We suppose that the later nodes find the code warm.
 
 We expected shorter waits too, since the hop down to a node of the same machine is then free. But the hop back up takes a whole beat, for half of one.
 In two simulated seeds the p50 was 367 and 379 ms for 350 and 384, and the p99 600 and 652 for 543 and 624. The simulator charges nothing for cold code or for bursts.
 With the others only 0.2 ms behind, the p50 rose from 377 to 456. They probably polled just before the first node's packets came.
+
+So machines decided. `relief-300-wide` ran calmly for 35 s on 75 of them, at `c2e94ed7`, off and on in turn, once for each of two seeds.
+
+| seeds 81; 82 | off | on |
+| --- | --- | --- |
+| wait p50, ms | 376; 364 | 348; 337 |
+| wait p99, ms | 918; 694 | 655; 614 |
+| machines busy, % | 43; 43 | 44; 40 |
+| the busiest, % | 82; 84 | 77; 76 |
+
+Rounding also shortens a leaf's 25 ms to 20, which may be part of that gain. In the simulated `hot-valley` aligning took the p99 from 10 and 23 s to 20 and 27, which may be its chaos.
+**As built, only a machine with room aligns.** The runs above aligned at any load, and had the bolder clock, so the busiest machine may lose its gain.
 
 ## What gained nothing, or was not built
 

@@ -16,6 +16,9 @@ final class Clock {
   /** Well over the 10 ms in which Linux gives its uptime. */
   private static final long LEAST_SLEEP_US = 50_000;
 
+  /** The nodes of a machine agree on the time modulo this, and so can poll together (L14). */
+  private static final long BEAT_NS = 20_000_000;
+
   private final LongSupplier awakeNs;
   private final LongSupplier wallMs;
   private final Supplier<OptionalLong> uptimeUs;
@@ -32,8 +35,10 @@ final class Clock {
     this.awakeNs = awakeNs;
     this.wallMs = wallMs;
     this.uptimeUs = uptimeUs;
-    originNs = awakeNs.getAsLong();
-    originUptimeUs = uptimeUs.get();
+    long nowNs = awakeNs.getAsLong();
+    long earlyNs = Math.floorMod(nowNs, BEAT_NS);
+    originNs = nowNs - earlyNs;
+    originUptimeUs = uptimeUs.get().stream().map(us -> us - earlyNs / 1000).findFirst();
   }
 
   long nowUs() {

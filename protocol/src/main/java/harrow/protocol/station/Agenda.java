@@ -271,7 +271,7 @@ public final class Agenda {
     polling = true;
     polledUs = nowUs;
     clock.onPoll(nowUs);
-    nextPollUs = spendToken(nextPollUs, clock.intervalUs());
+    nextPollUs = clock.align(spendToken(nextPollUs, clock.intervalUs()));
     nextRetryUs = spendToken(nextRetryUs, TICK_US);
     askedUs = NEVER;
     retries = 0;

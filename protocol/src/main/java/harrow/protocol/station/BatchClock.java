@@ -72,6 +72,12 @@ final class BatchClock {
   /** The mean of the children wanders from one poll to the next, and this spans a few. */
   private static final long HOLD_DOWN_US = 3 * LEAFS_LONGEST_US;
 
+  /** A node's clock starts at a multiple of this on its machine's. */
+  private static final long BEAT_US = 2 * TICK_US;
+
+  /** The first node leads most groups, and has passed their messages on within this time. */
+  private static final long FOLLOWING_US = 2 * MS;
+
   private final Load load;
   private long spanUs = SPAN_PARTS * TICK_US;
   private double children;
@@ -81,6 +87,13 @@ final class BatchClock {
   private double ownStretch = 1;
   private double stretch = 1;
   private long intervalUs;
+
+  /**
+   * Nodes that share one core poll one after another, while their code is still in its caches. Not
+   * when time is short: the first may then still be at work when the others' turn has gone.
+   */
+  private boolean aligned;
+
   private Level chosen = Level.IDLE;
   private long neededUs;
 
@@ -119,7 +132,20 @@ final class BatchClock {
             stretch * Math.min(thriftUs, spanUs / THRIFTY_SPAN_PARTS));
     long wantedUs = (long) (thriftyUs + (ownStretch - 1) * load.delayUs());
     intervalUs = Math.clamp(wantedUs, uplinkLimited ? TICK_US : 0, longestUs());
+    aligned = load.isOneKnownCore() && intervalUs > TICK_US && stretch == 1;
+    intervalUs = aligned ? inWholeBeats(intervalUs) : intervalUs;
     chooseLevel(nowUs);
+  }
+
+  private long inWholeBeats(long us) {
+    long beatUs = us < BEAT_US * 3 / 4 ? TICK_US : BEAT_US;
+    return Math.min((us + beatUs / 2) / beatUs, longestUs() / beatUs) * beatUs;
+  }
+
+  /** The machine's last beat by that time. Machines differ, or every hop would take a whole one. */
+  long align(long atUs) {
+    long phaseUs = load.machineId() + (load.isFirstOnMachine() ? 0 : FOLLOWING_US);
+    return aligned ? atUs - Math.floorMod(atUs - phaseUs, Math.min(intervalUs, BEAT_US)) : atUs;
   }
 
   /** Peers must allow for a longer interval at once. A level is left only when well clear of it. */

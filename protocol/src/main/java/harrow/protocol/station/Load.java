@@ -101,6 +101,10 @@ public final class Load {
     return machine.first();
   }
 
+  boolean isOneKnownCore() {
+    return machine.id() != 0 && machine.cores() <= 1;
+  }
+
   void readMachineBy(Supplier<Processors> newGauge) {
     gauge = newGauge;
     readMachine(spanStartUs);

@@ -54,7 +54,7 @@ class BatchClockTest {
     workUs = 1500;
     machineIsBusy(0.45);
     pollsIn(15 * SECOND, 0);
-    assertThat(pollsIn(SECOND, 0)).isEqualTo(40);
+    assertThat(pollsIn(SECOND, 0)).isEqualTo(50);
     assertThat(agenda.shortage()).isEqualTo(Level.IDLE);
   }
 
@@ -200,6 +200,7 @@ class BatchClockTest {
   @Test
   void aMachineWithRoomIsNotSlowedEvenByABurst() {
     workUs = 500;
+    machineIsBusy(0);
     pollsIn(3 * SECOND, 0);
     long alone = pollsIn(3 * SECOND, 0);
     machineIsBusy(0.5);
@@ -253,6 +254,18 @@ class BatchClockTest {
 
     agenda.hurry();
     assertThat(agenda.wakeUs()).isEqualTo(agenda.nowUs() + Agenda.HURRIED_US);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void nodesOnOneCorePollOnTheMachinesBeatAndTheFirstComesFirst(boolean first) {
+    workUs = 600;
+    agenda.load.readMachineBy(() -> new Processors(7_000, first, 1, 1, 0.5));
+    pollsIn(3 * SECOND, 0);
+    for (int poll = 0; poll < 10; poll++) {
+      pollsIn(1, 0);
+      assertThat(agenda.nowUs() % (20 * MS)).isEqualTo(first ? 7 * MS : 9 * MS);
+    }
   }
 
   private void machineIsBusy(double share) {
