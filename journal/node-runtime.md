@@ -62,7 +62,7 @@ An overloaded `storm-96`, cut to 36 s, stayed as bad as it was: p99 27 and 27 s 
 
 **That was too bold for hot sites.** In `hot-valley`, whose cores are 74 to 81% busy, it added a point of load and saved nothing in the tail. Seed 614 had a p99 of 14.4 s with it, 9.1 without, and 10.4 as built; seed 619 had 24.8 with it and 23.4 as built.
 **As built,** the new law holds up to 50% busy, the old one from 65%, and a blend between. The table was not run again for that.
-Seed 614 had 1.8 s at `c122eb14` and 4.0 at `42cc4270`, so most of that loss has another cause. Its slowest sends wait 17 to 19 s to be numbered. Dropping what `Limit` learns from an overdue view changed nothing.
+Seed 614 had 1.8 s at `c122eb14` and 4.0 at `42cc4270`, so most of that loss has another cause. Its slowest sends wait 17 to 19 s to be numbered. Dropping what `Limit` learns from an overdue view changed nothing. A trace shows one convoy node rooting about 19 groups on the busiest core.
 
 **On one large machine no gain in the median showed.** `node-cost`'s shallow trees went from 204 to 214 ms at `40e7adce` to 218 to 228 at `42cc4270`, which also numbers in rounds. The p99 went from 391 to 473 to 345 to 417.
 A node slept twice as often, and took 0.049 to 0.053 cores for 0.054 to 0.055.
@@ -86,7 +86,7 @@ So machines decided. `relief-300-wide` ran calmly for 35 s on 75 of them, at `c2
 | the busiest, % | 82; 84 | 77; 76 |
 
 Rounding also shortens a leaf's 25 ms to 20, which may be part of that gain. In the simulated `hot-valley` aligning took the p99 from 10 and 23 s to 20 and 27, which may be its chaos.
-**As built, only a machine with room aligns.** The runs above aligned at any load, and had the bolder clock, so the busiest machine may lose its gain.
+**As built, only a machine with room aligns.** Seed 614 then has 10.1 s. The runs above aligned at any load, and had the bolder clock, so the busiest machine may lose its gain.
 
 ## What gained nothing, or was not built
 

@@ -110,7 +110,10 @@ public final class Agenda {
     return clock.isShort() ? clock.level() : Level.IDLE;
   }
 
-  /** A group is being polled. Its tree has that longest round trip, and so many members below, of which so many are children. */
+  /**
+   * A group is being polled. Its tree has that longest round trip, and so many members below, of
+   * which so many are children.
+   */
   public void onGroupTurn(long spanUs, int children, int descendants) {
     clock.onTurn(spanUs, children, descendants);
   }

@@ -12,8 +12,9 @@ import static harrow.protocol.station.Agenda.TICK_US;
  * interval is the processor time that batching could still save for each of them, at a price that
  * rises as the machine fills. A longer interval lowers both factors, so it settles.
  *
- * <p>A machine with time to spare counts all members below the node, since all wait for it. A fuller
- * one must not: its heads would fill it, and their children's too, with polls and short packets.
+ * <p>A machine with time to spare counts all members below the node, since all wait for it. A
+ * fuller one must not: its heads would fill it, and their children's too, with polls and short
+ * packets.
  */
 final class BatchClock {
   /**
