@@ -70,6 +70,7 @@ The six nodes of [B545](bugs/B545-starved-root.md), one with 2% of a core, misse
 ## What is left
 
 - **No window adds capacity.** In `surge` the slowest machine is 95% busy for 30 s, in large batches, and delivers 1.9 times its usual load. Groups share it equally, so the busiest wait longest. In `busy` the relays drain at about 1.3 times the offered rate.
+- **`hot-valley` under seed 614 has a p99 of 14 s.** In its worst group the root is on a core that is 92% busy, and entries take 3 s before any view ends. Change 4 later lowers that limit by a quarter, and was not run without.
 - **What is sealed and not numbered at a merge ends `unknown`,** and a client that sends it again joins the back of the queue.
 - **A root that has restarted knows no limit.** On dishes it took 14 s to grow from 6 kB, although the members remembered 47.
 - **A stall that reorders packets can still pass for heavy loss.** It needs a jitter of tens of milliseconds behind the stall.
