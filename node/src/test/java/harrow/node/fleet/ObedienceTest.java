@@ -6,6 +6,7 @@ import static harrow.protocol.station.Promised.HEAL_US;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.crypto.Credential;
+import harrow.node.clients.Request;
 import harrow.node.fleet.Answer.Result;
 import harrow.node.fleet.Instruction.Given;
 import harrow.node.fleet.Region.Device;
@@ -34,7 +35,7 @@ class ObedienceTest {
     region = new Region(dir, 1);
     hq = region.add("hq", "hq", "fleet.*");
     north = region.add("north", "north", "fleet.*");
-    ana = region.add("ana", "valley", "boats");
+    ana = region.add("ana", "valley", "boats", "fleet.port");
     ben = region.add("ben", "valley", "boats");
     hq.coordinates = north.coordinates = true;
     ana.coordinators = List.of("hq", "north");
@@ -165,6 +166,72 @@ class ObedienceTest {
     assertThat(groupsUnder("boats")).containsExactly("boats");
 
     assertThat(groupsUnder("ops")).containsExactly("ops");
+  }
+
+  @Test
+  void anInstructionThatTheSettingsHaveUndoneIsNoLongerCalledDone() {
+    Given join = hq.instruct(ana, "boats", JOIN);
+    answerTo(join);
+    groupsUnder("boats");
+    assertThat(answerTo(join).result()).isEqualTo(Result.DONE);
+
+    groupsUnder("ops");
+
+    assertThat(answerTo(join).result()).isEqualTo(Result.OVERTAKEN);
+  }
+
+  @Test
+  void norIsOneThatALeaveAtTheDeviceHasUndoneWhichAnEmptiedDiskDoesNotBringBack() {
+    Given join = hq.instruct(ana, "boats", JOIN);
+    answerTo(join);
+
+    ana.visit(ana).ask(region.nowUs, new Request.Resign("boats", null));
+    region.run(2 * HEAL_US);
+    ana.kill();
+    ana.emptyState();
+    ana.start();
+    region.run(HEAL_US);
+
+    assertThat(ana.groups()).containsExactly("ops");
+    assertThat(answerTo(join).reason()).isEqualTo("it has since left boats at the device");
+    assertThat(answerTo(hq.instruct(ana, "boats", JOIN)).result()).isEqualTo(Result.DONE);
+  }
+
+  @Test
+  void norALeaveAfterWhichAClientHasJoined() {
+    Given leave = hq.instruct(ana, "ops", LEAVE);
+    answerTo(leave);
+
+    ana.switchboard().stayIn(region.nowUs, "ops");
+    region.run(2 * HEAL_US);
+
+    assertThat(answerTo(leave).reason()).isEqualTo("it has since joined ops at the device");
+  }
+
+  @Test
+  void whatWasObeyedIsNotCalledRefusedWhenItsCoordinatorIsNoLongerNamed() {
+    Given join = north.instruct(ana, "boats", JOIN);
+    answerTo(join);
+
+    ana.coordinators = List.of("hq");
+
+    assertThat(groupsUnder("ops")).contains("boats");
+    assertThat(answerTo(join).result()).isEqualTo(Result.DONE);
+  }
+
+  @Test
+  void aFastClockAtItsFormerSiteDoesNotMakeADeviceDeafAtItsNext() {
+    ben.wallErrorUs = 6000 * MINUTE;
+    ben.kill();
+    ben.emptyState();
+    ben.start();
+    region.run(MINUTE);
+    answerTo(hq.instruct(ana, "boats", JOIN));
+    ana.fleet = "fleet.port";
+    ana.restart();
+    hq.boardOf(ana);
+
+    assertThat(answerTo(hq.instruct(ana, "boats", LEAVE)).result()).isEqualTo(Result.DONE);
   }
 
   private List<String> groupsUnder(String named) {

@@ -141,6 +141,7 @@ final class Region implements AutoCloseable {
     boolean metered;
     boolean cannotSave;
     long wallErrorUs;
+    String fleet;
     List<Address> peersOutside = List.of();
 
     /** Takes what it sends to an address that is not in the region. */
@@ -164,6 +165,7 @@ final class Region implements AutoCloseable {
       this.installed = installed;
       this.site = site;
       name = installed.name();
+      fleet = FleetList.PREFIX + site;
     }
 
     void start() {
@@ -199,7 +201,7 @@ final class Region implements AutoCloseable {
     }
 
     String fleet() {
-      return FleetList.PREFIX + site;
+      return fleet;
     }
 
     void kill() {
