@@ -139,7 +139,7 @@ final class GroupStore {
           @Override
           public void start(Consumer<Store.Answer<LiveRecord>> done) {
             long claim = wills.idOf(session, put.claim());
-            long seen = seenUs;
+            long seen = Math.max(seenUs, put.afterUs());
             ticket =
                 desk.jobs.write(
                     group,

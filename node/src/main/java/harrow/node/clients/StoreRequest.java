@@ -20,9 +20,14 @@ public sealed interface StoreRequest
    * @param send how its live message is to go
    * @param claim the name on whose behalf it is put, or empty
    * @param again the stamp of an earlier put whose live message is to be repeated, or null
+   * @param afterUs a time from elsewhere, which the group's clock is first to pass
    */
-  record Put(Request.Send send, Draft draft, String claim, @Nullable Stamp again)
+  record Put(Request.Send send, Draft draft, String claim, @Nullable Stamp again, long afterUs)
       implements StoreRequest {
+    public Put(Request.Send send, Draft draft, String claim, @Nullable Stamp again) {
+      this(send, draft, claim, again, 0);
+    }
+
     @Override
     public String group() {
       return send.group();

@@ -70,6 +70,7 @@ public final class Agent {
     }
     long nextUs = rounds == null ? NEVER : rounds.advance(nowUs);
     if (home != null) {
+      obedience.yieldToDevice(nowUs);
       nextUs = Math.min(nextUs, home.advance(nowUs));
       if (home.isInformed()) {
         obedience.obey(nowUs, home);

@@ -13,7 +13,7 @@ public record Answer(String stamp, Result result, String reason) {
   public enum Result {
     /** It is in force, and on the device's disk. */
     DONE,
-    /** A later instruction on that group stands. */
+    /** A later word on that group stands: an instruction, or one at the device. */
     OVERTAKEN,
     /** The device goes on trying, and answers again if it succeeds. */
     REFUSED;

@@ -4,12 +4,14 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import harrow.crypto.Authority;
 import harrow.crypto.Credential;
+import harrow.protocol.store.Stamp;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -21,13 +23,21 @@ public record Assignments(Map<String, Entry> byGroup, Optional<Credential> crede
    * The latest instruction on a group.
    *
    * @param named whether the settings named the group when it was obeyed
-   * @param lapsed whether they have since said otherwise, and so are the later word
+   * @param lapsed whether they, or somebody at the device, have since had a later word
    */
   public record Entry(
       boolean joins, String stamp, String coordinator, boolean named, boolean lapsed) {
     private static Entry later(Entry one, Entry other) {
       int order = one.stamp.compareTo(other.stamp);
       return order > 0 || (order == 0 && one.lapsed) ? one : other;
+    }
+
+    private long timeUs() {
+      try {
+        return Stamp.parse(stamp).timeUs();
+      } catch (IllegalArgumentException damaged) {
+        return 0;
+      }
     }
   }
 
@@ -52,12 +62,21 @@ public record Assignments(Map<String, Entry> byGroup, Optional<Credential> crede
 
   /** Lets each entry lapse whose group the settings have since gained or lost. */
   Assignments under(List<String> named) {
+    return lapsing((group, it) -> it.named != named.contains(group));
+  }
+
+  Assignments lapsing(BiPredicate<String, Entry> isOverruled) {
     Map<String, Entry> all = new HashMap<>(byGroup);
     all.replaceAll((group, it) ->
-        it.named == named.contains(group)
-            ? it
-            : new Entry(it.joins, it.stamp, it.coordinator, it.named, true));
+        isOverruled.test(group, it)
+            ? new Entry(it.joins, it.stamp, it.coordinator, it.named, true)
+            : it);
     return new Assignments(all, credential);
+  }
+
+  /** The time of the highest stamp that has been obeyed, or 0. */
+  long latestUs() {
+    return byGroup.values().stream().mapToLong(Entry::timeUs).max().orElse(0);
   }
 
   /** The groups to stay in, given those that the settings name. */

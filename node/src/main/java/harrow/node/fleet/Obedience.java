@@ -8,6 +8,7 @@ import harrow.node.clients.Request;
 import harrow.node.fleet.Answer.Result;
 import harrow.node.fleet.Instruction.Given;
 import harrow.protocol.store.Draft;
+import harrow.protocol.api.Protocol;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -85,6 +86,23 @@ final class Obedience {
     return staying();
   }
 
+  /** Lets each entry lapse that has been undone here, so that no later start repeats it. */
+  void yieldToDevice(long nowUs) {
+    inForce =
+        inForce.lapsing((group, entry) ->
+            !entry.lapsed() && isUndone(group, entry.joins()) && !isOverruled(nowUs, group));
+  }
+
+  /** The register has given way to what may be an earlier word, and not to one given here (G8). */
+  private boolean isOverruled(long nowUs, String group) {
+    return host.switchboard().protocol().status(nowUs, false, false).overruled().contains(group);
+  }
+
+  private boolean isUndone(String group, boolean joins) {
+    Protocol protocol = host.switchboard().protocol();
+    return joins ? protocol.hasLeft(group) : protocol.belongs(group);
+  }
+
   private List<String> staying() {
     return inForce.over(named).stream()
         .filter(group -> named.contains(group) || isGranted(group))
@@ -109,6 +127,8 @@ final class Obedience {
             Comparator.comparing((Given it) -> !it.instruction().group().isEmpty())
                 .thenComparing(it -> it.instruction().wish() instanceof Instruction.Leave))
         .forEach(given -> attempt(nowUs, visit, given));
+    // Each fleet group has its own clock. This lets its coordinators outrank what another's said.
+    visit.stampAfter(inForce.latestUs());
     hinderedSinceUs = hindered ? Math.min(hinderedSinceUs, nowUs) : NEVER;
   }
 
@@ -252,7 +272,7 @@ final class Obedience {
   private Answer answerTo(Given given, List<Given> own) {
     Instruction it = given.instruction();
     String stamp = given.stamp();
-    if (!isFromCoordinator(given)) {
+    if (!isFromCoordinator(given) && !isIn(inForce, given)) {
       return new Answer(
           stamp,
           Result.REFUSED,
@@ -261,16 +281,38 @@ final class Obedience {
       return new Answer(stamp, Result.REFUSED, obstacle);
     } else if (!it.group().isEmpty() && overtaker(given, own).orElse(null) instanceof String who) {
       return new Answer(stamp, Result.OVERTAKEN, "it has a later instruction from " + who);
+    } else if (laterWord(it).orElse(null) instanceof String word) {
+      return new Answer(stamp, Result.OVERTAKEN, word);
     }
     boolean isSaved =
-        it.group().isEmpty()
-            ? saved.credential().equals(inForce.credential())
-            : saved.byGroup().get(it.group()) instanceof Assignments.Entry entry
-                && entry.stamp().equals(stamp);
+        it.group().isEmpty() ? saved.credential().equals(inForce.credential()) : isIn(saved, given);
     return isSaved
         ? new Answer(stamp, Result.DONE, "")
         : new Answer(
             stamp, Result.REFUSED, "it has obeyed, but a restart may undo that: " + unsaved);
+  }
+
+  private static boolean isIn(Assignments assignments, Given given) {
+    return assignments.byGroup().get(given.instruction().group()) instanceof Assignments.Entry entry
+        && entry.stamp().equals(given.stamp());
+  }
+
+  /** Why the device is no longer as an instruction that it has obeyed would have it, if so. */
+  private Optional<String> laterWord(Instruction obeyed) {
+    String group = obeyed.group();
+    boolean joins = obeyed.wish() instanceof Instruction.Join;
+    if (group.isEmpty()) {
+      return Optional.empty();
+    } else if (isUndone(group, joins)) {
+      return Optional.of(
+          "it has since %s %s at the device".formatted(joins ? "left" : "joined", group));
+    } else if (joins && !staying().contains(group)) {
+      return Optional.of(
+          isGranted(group)
+              ? "its settings now decide, and do not name " + group
+              : "it is no longer granted " + group);
+    }
+    return Optional.empty();
   }
 
   /** The store may lack an instruction that this device has obeyed, as after a revocation. */

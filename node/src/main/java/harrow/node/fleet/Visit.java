@@ -51,6 +51,7 @@ final class Visit implements Outlet {
   private long puts;
   private long retryUs = Long.MIN_VALUE;
   private long newsUs;
+  private long afterUs;
 
   /** It keeps the values of those keys, and calls {@code wake} when {@link #advance} has work. */
   Visit(Switchboard switchboard, String me, String group, Predicate<String> keys, Runnable wake) {
@@ -162,6 +163,11 @@ final class Visit implements Outlet {
     return view == null ? "" : view.me().substring(me.length() + 1);
   }
 
+  /** What it puts from now on is stamped after that time. */
+  void stampAfter(long timeUs) {
+    afterUs = timeUs;
+  }
+
   /** Returns false if it cannot take one for that key just now. The board shows if it is stored. */
   boolean put(long nowUs, String key, String text, long lifetimeS) {
     if (!isInformed() || nowUs < retryUs || isPutting(key)) {
@@ -172,7 +178,7 @@ final class Visit implements Outlet {
     Payload payload = new Payload(text.getBytes(UTF_8), true);
     Draft draft = new Draft(key, payload, false, lifetimeS);
     Request.Send live = new Request.Send(group, ref, payload);
-    ask(nowUs, new Request.ForStore(new StoreRequest.Put(live, draft, "", null)));
+    ask(nowUs, new Request.ForStore(new StoreRequest.Put(live, draft, "", null, afterUs)));
     return true;
   }
 

@@ -187,13 +187,14 @@ class ObedienceTest {
 
     ana.visit(ana).ask(region.nowUs, new Request.Resign("boats", null));
     region.run(2 * HEAL_US);
+    assertThat(answerTo(join).reason()).isEqualTo("it has since left boats at the device");
     ana.kill();
     ana.emptyState();
     ana.start();
     region.run(HEAL_US);
 
     assertThat(ana.groups()).containsExactly("ops");
-    assertThat(answerTo(join).reason()).isEqualTo("it has since left boats at the device");
+    assertThat(answerTo(join).result()).isEqualTo(Result.OVERTAKEN);
     assertThat(answerTo(hq.instruct(ana, "boats", JOIN)).result()).isEqualTo(Result.DONE);
   }
 
