@@ -57,3 +57,18 @@ The agent is a client inside the node. One on the socket would have needed a thr
 `dev/fleet-swarm` runs the devices in three processes. With all 4,000 alive, those and the coordinator shared three cores, and the devices answered seconds late.
 The first look then called 128 of 200 sites out of touch after its fixed 10 s, which a thin uplink at headquarters would cause too. The wait now counts from the last site that was found.
 That run was not repeated, for want of cores. [The figures](../docs/performance.md#the-fleet) are with three devices of each site still running.
+
+## An operator's day
+
+Twelve native nodes at three sites, with clocks 3 days fast and 400 days slow, went through cuts, kills, and old and empty disks. No device obeyed a stranger or a revoked coordinator. What was wrong was mostly in what the desk was told.
+
+| id | what was wrong | cause, and cure |
+| --- | --- | --- |
+| B1960 | After `harrow leave` at the device, `assign` still said "done", and an emptied disk joined again. | The answer spoke of the past, and only settings could make an entry lapse. Now the register's word does too, and each answer is checked against the present. |
+| B1961 | A coordinator that was cut off showed old answers, or none, with no sign of that. Its own instruction vanished if another's crossed it. | `assign` names both. |
+| B1962 | What a device had obeyed became "refused" once it no longer named that coordinator. | The name was checked before the entry. |
+| B1963 | A device that came from a site with a fast clock called every new instruction overtaken, until that time had come. | Stamps of two groups' clocks were compared. Its reports and answers are now stamped after all that it has obeyed (Lamport's rule). To lower the entry's stamp instead would have let an old instruction back in. |
+| B1964 | A credential that added nothing was "taken". A node without the grant saved half of a command, and said to run it again. A revoked coordinator saw only silence. | The first two are refused before anything is saved, and the third is told. |
+| B1965 | Every instruction had an `age_s` of 0, since one fast clock had pulled the group's ahead. | A value that never expires has no age, so the field is gone. |
+
+B1962 and B1963 were found by reading, and shown on the simulated clock.

@@ -1,5 +1,6 @@
 package harrow.cli.fleet;
 
+import harrow.cli.front.Json;
 import harrow.cli.front.NodeOption;
 import harrow.cli.front.Words;
 import harrow.client.Payload;
@@ -97,12 +98,14 @@ public final class AssignCommand implements Callable<Integer> {
     FleetList list = desk.list(status);
     List<FleetList.Device> chosen = choose(status, list);
     Map<String, Credential> wider =
-        WiderCredentials.find(credentials, chosen.stream().map(FleetList.Device::name).toList());
+        WiderCredentials.find(
+            credentials, chosen.stream().map(FleetList.Device::name).toList(), joins);
     Map<String, List<FleetList.Device>> byGroup =
         chosen.stream()
             .collect(
                 Collectors.groupingBy(
                     FleetList.Device::fleet, LinkedHashMap::new, Collectors.toList()));
+    Desk.doubts(status).forEach(doubt -> System.err.println("warning: " + doubt));
     Tally tally = new Tally();
     for (List<String> groups : Lookout.lotsOf(List.copyOf(byGroup.keySet()))) {
       try (Lookout lookout = new Lookout(desk.node.socket(), list, groups, clock)) {
@@ -117,7 +120,11 @@ public final class AssignCommand implements Callable<Integer> {
         }
       }
     }
-    tally.print(json, clock.nowMs());
+    if (json) {
+      tally.json().forEach(Json::print);
+    } else {
+      tally.lines().forEach(System.out::println);
+    }
     return tally.exitStatus();
   }
 
@@ -172,6 +179,7 @@ public final class AssignCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     long endMs = clock.nowMs() + (long) (waitS * 1000);
     lookout.settle(MEETING);
+    lookout.requireAdmitted();
     Map<String, List<Instruction.Given>> given = store(lookout, drafts);
     if (!json) {
       System.err.println("saved on this node's disk; waiting for answers");
@@ -201,7 +209,7 @@ public final class AssignCommand implements Callable<Integer> {
         String stamp = awaitStamp(puts.get(i), draft);
         given
             .computeIfAbsent(draft.fleet, _ -> new ArrayList<>())
-            .add(new Instruction.Given(draft.instruction, stamp, clock.nowMs()));
+            .add(new Instruction.Given(draft.instruction, stamp));
       }
     }
     return given;
@@ -233,12 +241,9 @@ public final class AssignCommand implements Callable<Integer> {
     if (!failures.isEmpty()) {
       throw new IOException("the instructions cannot all be read: " + failures.getFirst());
     }
-    tally.addAll(
-        lookout.read(all ->
-            all.stream()
-                .flatMap(at ->
-                    byGroup.getOrDefault(at.group, List.of()).stream()
-                        .flatMap(device -> Errand.standing(at.board, device.name()).stream()))
-                .toList()));
+    lookout.forEach(at ->
+        byGroup
+            .getOrDefault(at.group, List.of())
+            .forEach(device -> tally.review(at, device.name(), lookout.client.node())));
   }
 }

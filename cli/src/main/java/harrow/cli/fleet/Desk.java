@@ -44,6 +44,15 @@ final class Desk {
     return FleetList.read(Path.of(status.fleetList()));
   }
 
+  /** Peers hang up on a revoked node, to which the whole fleet then seems to be cut off. */
+  static List<String> doubts(Status status) {
+    return status.isSaidToBeRevoked()
+        ? List.of(
+            "a peer says that %s is revoked: if so, no device hears or obeys it"
+                .formatted(status.node()))
+        : List.of();
+  }
+
   /** Returns the devices with those names, and those at those sites. Each must name some. */
   static List<FleetList.Device> choose(FleetList list, List<String> devices, List<String> sites) {
     require(devices, list.devices().stream().map(FleetList.Device::name).toList(), "device");

@@ -34,6 +34,14 @@ record Errand(Given given, Optional<Answer> answer) {
     return given.instruction();
   }
 
+  /** Whether it is later than that one on the same group, says the opposite, and may be obeyed. */
+  boolean reverses(Given other) {
+    return !isRefused()
+        && instruction().group().equals(other.instruction().group())
+        && !instruction().words().equals(other.instruction().words())
+        && given.stamp().compareTo(other.stamp()) > 0;
+  }
+
   boolean isWaiting() {
     return answer.isEmpty();
   }
@@ -59,7 +67,7 @@ record Errand(Given given, Optional<Answer> answer) {
     return state() + (reason().isEmpty() ? "" : ", since " + reason());
   }
 
-  ObjectNode json(long nowMs) {
+  ObjectNode json() {
     Instruction it = instruction();
     ObjectNode json = JsonNodeFactory.instance.objectNode().put("device", it.device());
     switch (it.wish()) {
@@ -67,7 +75,7 @@ record Errand(Given given, Optional<Answer> answer) {
       case Instruction.Leave _ -> json.put("do", "leave").put("group", it.group());
       case Instruction.Widen _ -> json.put("do", "widen");
     }
-    json.put("coordinator", it.coordinator()).put("age_s", (nowMs - given.madeMs()) / 1000);
+    json.put("coordinator", it.coordinator());
     return json.put("state", state()).put("reason", reason());
   }
 }

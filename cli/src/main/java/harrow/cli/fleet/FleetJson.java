@@ -37,7 +37,7 @@ final class FleetJson {
                     .put("age_s", (nowMs - last.madeMs()) / 1000),
                 last.report()));
     ArrayNode instructions = json.putArray("instructions");
-    seen.errands().forEach(errand -> instructions.add(errand.json(nowMs)));
+    seen.errands().forEach(errand -> instructions.add(errand.json()));
   }
 
   private static void report(ObjectNode json, Report report) {

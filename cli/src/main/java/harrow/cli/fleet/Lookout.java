@@ -11,7 +11,9 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -32,6 +34,7 @@ final class Lookout implements AutoCloseable {
 
   private final Stopwatch clock;
   private final Map<String, Outpost> outposts = new LinkedHashMap<>();
+  private final Queue<String> refusals = new ConcurrentLinkedQueue<>();
   private volatile boolean interrupted;
 
   Lookout(Path socket, FleetList list, List<String> groups, Stopwatch clock)
@@ -63,6 +66,7 @@ final class Lookout implements AutoCloseable {
             .visit(group)
             .exceptionally(refusal -> {
               Throwable cause = refusal.getCause() == null ? refusal : refusal.getCause();
+              refusals.add(String.valueOf(cause.getMessage()));
               tell(group, at -> at.fail(String.valueOf(cause.getMessage())));
               return null;
             });
@@ -83,6 +87,13 @@ final class Lookout implements AutoCloseable {
   private synchronized void tell(String group, Consumer<Outpost> news) {
     if (outposts.get(group) instanceof Outpost at) {
       news.accept(at);
+    }
+  }
+
+  /** Throws if the node has refused to visit any of the groups. Call it after {@link #settle}. */
+  void requireAdmitted() throws IOException {
+    if (refusals.peek() instanceof String reason) {
+      throw new IOException("this node cannot instruct all of those devices: " + reason);
     }
   }
 
@@ -125,6 +136,10 @@ final class Lookout implements AutoCloseable {
 
   synchronized <T> T read(Function<Collection<Outpost>, T> reader) {
     return reader.apply(outposts.values());
+  }
+
+  synchronized void forEach(Consumer<Outpost> reader) {
+    outposts.values().forEach(reader);
   }
 
   @Override

@@ -75,11 +75,12 @@ record Survey(String node, long takenMs, Map<String, Sighting> byDevice, List<St
   Survey and(Survey later) {
     Map<String, Sighting> all = new HashMap<>(byDevice);
     later.byDevice.forEach((name, seen) -> all.merge(name, seen, Survey::better));
-    return new Survey(
-        node,
-        takenMs,
-        all,
-        Stream.concat(failures.stream(), later.failures.stream()).distinct().toList());
+    return new Survey(node, takenMs, all, failures).failing(later.failures);
+  }
+
+  Survey failing(List<String> more) {
+    List<String> all = Stream.concat(failures.stream(), more.stream()).distinct().toList();
+    return new Survey(node, takenMs, byDevice, all);
   }
 
   /** A device that an earlier look found was heard then, though its last report may be older. */

@@ -91,8 +91,9 @@ final class Surveyor implements AutoCloseable {
   private Survey survey(Lookout lookout, Status status, FleetList list) {
     List<FleetList.Device> chosen = chosenFrom(list);
     Predicate<String> isRevoked = device -> Desk.isRevoked(status, device);
-    return lookout.read(
-        all -> Survey.of(clock.nowMs(), status.node(), isRevoked, chosen, isOfAll(), all));
+    return lookout
+        .read(all -> Survey.of(clock.nowMs(), status.node(), isRevoked, chosen, isOfAll(), all))
+        .failing(Desk.doubts(status));
   }
 
   private static Status statusOf(Client client) throws IOException, InterruptedException {

@@ -1,14 +1,18 @@
 package harrow.cli.fleet;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import harrow.cli.front.Ink;
-import harrow.cli.front.Json;
 import harrow.cli.front.Words;
 import harrow.node.fleet.Answer;
+import harrow.node.fleet.Instruction;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** Who has obeyed which instructions, and who has not. */
 final class Tally {
@@ -16,8 +20,37 @@ final class Tally {
 
   private final List<Errand> errands = new ArrayList<>();
 
+  /** What these have answered, and what others have told them, may be out of date here. */
+  private final Set<String> outOfTouch = new TreeSet<>();
+
+  /** The devices at which each of this node's instructions has lost to its opposite. */
+  private final Map<String, List<String>> reversed = new TreeMap<>();
+
   void addAll(List<Errand> more) {
     errands.addAll(more);
+  }
+
+  /** Adds the instructions that stand for that device, as the node named {@code me} knows them. */
+  void review(Outpost at, String device, String me) {
+    List<Errand> standing = Errand.standing(at.board, device);
+    errands.addAll(standing);
+    if (at.incarnationOf(device).isEmpty()) {
+      outOfTouch.add(device);
+    }
+    for (Instruction.Given own : at.board.instructionsFor(device).toList()) {
+      for (Errand other : standing) {
+        if (own.instruction().coordinator().equals(me) && other.reverses(own)) {
+          String words =
+              "%s's \"%s\" gave way to %s's \"%s\""
+                  .formatted(
+                      me,
+                      own.instruction().words(),
+                      other.instruction().coordinator(),
+                      other.instruction().words());
+          reversed.computeIfAbsent(words, _ -> new ArrayList<>()).add(device);
+        }
+      }
+    }
   }
 
   int exitStatus() {
@@ -26,30 +59,41 @@ final class Tally {
         : errands.stream().anyMatch(Errand::isWaiting) ? WAITING : 0;
   }
 
-  void print(boolean json, long nowMs) {
-    errands.sort(
-        Comparator.comparing((Errand each) -> each.is(Answer.Result.DONE))
-            .thenComparing(each -> each.instruction().words())
-            .thenComparing(each -> each.instruction().device()));
-    if (json) {
-      errands.forEach(each -> Json.print(each.json(nowMs)));
-    } else if (errands.isEmpty()) {
-      System.out.println("no instruction is known here");
-    } else {
-      lines().forEach(System.out::println);
-    }
+  List<ObjectNode> json() {
+    return inOrder().stream()
+        .map(it ->
+            it.json().put("may_be_old", outOfTouch.contains(it.instruction().device())))
+        .toList();
+  }
+
+  private List<Errand> inOrder() {
+    return errands.stream()
+        .sorted(
+            Comparator.comparing((Errand each) -> each.is(Answer.Result.DONE))
+                .thenComparing(each -> each.instruction().words())
+                .thenComparing(each -> each.instruction().device()))
+        .toList();
   }
 
   /** Those who have not obeyed come first, and are all named. */
-  private List<String> lines() {
+  List<String> lines() {
     Map<List<String>, List<Errand>> alike = new LinkedHashMap<>();
-    for (Errand each : errands) {
+    for (Errand each : inOrder()) {
       List<String> kind = List.of(each.instruction().words(), each.stateAndReason());
       alike.computeIfAbsent(kind, _ -> new ArrayList<>()).add(each);
     }
     List<String> lines = new ArrayList<>(alike.values().stream().map(Tally::line).toList());
+    if (errands.isEmpty()) {
+      lines.add("no instruction is known here");
+    }
+    reversed.forEach((words, devices) -> lines.add(words + " at " + Words.list(devices) + "."));
+    if (!outOfTouch.isEmpty()) {
+      lines.add(
+          Ink.WARN.on(
+              "Out of touch, so this may be out of date: " + Words.list(List.copyOf(outOfTouch))));
+    }
     if (errands.stream().anyMatch(Errand::isWaiting)) {
-      lines.add("Those who are away will obey when they return: `harrow assign` shows who has.");
+      lines.add("Those who are away will answer when they return: `harrow assign` shows who has.");
     }
     return lines;
   }

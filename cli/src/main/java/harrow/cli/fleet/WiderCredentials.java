@@ -14,8 +14,12 @@ import java.util.Map;
 final class WiderCredentials {
   private WiderCredentials() {}
 
-  /** Each path is a credential, a device's directory, or a directory of those. */
-  static Map<String, Credential> find(List<Path> paths, List<String> devices) throws IOException {
+  /**
+   * Each path is a credential, a device's directory, or a directory of those. Each must grant the
+   * groups to be joined, or it would be called taken though it adds nothing.
+   */
+  static Map<String, Credential> find(List<Path> paths, List<String> devices, List<String> joins)
+      throws IOException {
     Map<String, Credential> found = new HashMap<>();
     for (Path path : paths) {
       List<Path> files = filesAt(path, devices);
@@ -27,6 +31,12 @@ final class WiderCredentials {
         if (!devices.contains(credential.name())) {
           throw new IOException(
               file + " is the credential of " + credential.name() + ", which you have not named");
+        }
+        List<String> lacking = joins.stream().filter(group -> !credential.grants(group)).toList();
+        if (!lacking.isEmpty()) {
+          throw new IOException(
+              "%s does not grant %s, so nothing was sent: widen it with `harrow ca grant`"
+                  .formatted(file, Words.list(lacking)));
         }
         found.put(credential.name(), credential);
       }

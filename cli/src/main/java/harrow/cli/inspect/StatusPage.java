@@ -34,8 +34,7 @@ record StatusPage(Status status, boolean all) {
           Ink.BAD.on(
               "this node's credential is revoked, so no one can hear it: "
                   + Diagnosis.REVOKED_CURE));
-    } else if (status.peers().stream().anyMatch(peer -> peer.reach().equals("refuses_us"))) {
-      // Peers hang up on a revoked node without giving it the revocation.
+    } else if (status.isSaidToBeRevoked()) {
       lines.add(
           Ink.BAD.on(
               "a peer says that this node's credential is revoked: if so, "

@@ -11,6 +11,7 @@ import harrow.cli.front.Watchdog;
 import harrow.cli.front.Words;
 import harrow.client.Absence;
 import harrow.client.Client;
+import harrow.client.Status;
 import harrow.client.Event;
 import harrow.client.Outcome;
 import harrow.client.Payload;
@@ -244,7 +245,7 @@ public final class PubCommand implements Callable<Integer> {
   private static boolean isRefused(Client client) {
     return client
         .status()
-        .thenApply(now -> now.peers().stream().anyMatch(peer -> peer.reach().equals("refuses_us")))
+        .thenApply(Status::isSaidToBeRevoked)
         .exceptionally(_ -> false)
         .join();
   }

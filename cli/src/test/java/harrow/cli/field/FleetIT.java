@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -86,6 +87,48 @@ class FleetIT {
                   .flatMap(it -> it.get("instructions").valueStream()))
           .hasSize(18)
           .allMatch(it -> is(it, "done"));
+    }
+  }
+
+  @Test
+  void aDeskIsToldWhyItsInstructionsCannotWork() throws IOException {
+    Files.writeString(
+        dir.resolve("roster.csv"),
+        """
+        name,groups,join,site,peers,coordinators
+        hq-1,ops,ops,hq,192.168.1.12:7401,hq-1
+        port-1,ops,ops,port,192.168.1.11:7401,hq-1
+        """);
+    try (Field opened = new Field(dir)) {
+      field = opened;
+      field.ana.run("harrow ca init ca && harrow ca apply ca roster.csv --out devices");
+      List<String> names = List.of("hq-1", "port-1");
+      names.forEach(this::start);
+      names.forEach(name -> nodes.get(name).shows("group=ops .*members=2"));
+      Job narrow = desk("hq-1", "assign port-1 --join evac --credential devices");
+      Job stranger =
+          field.ben.start(
+              "harrow assign port-1 hq-1 --leave ops --list devices/hq-1/fleet.json"
+                  + " --socket /run/port-1");
+      SoftAssertions softly = new SoftAssertions();
+      softly.assertThat(List.of(narrow.exit(), stranger.exit())).containsOnly(1);
+      softly.assertThat(narrow.err()).contains("port-1/credential does not grant evac");
+      softly.assertThat(stranger.err()).contains("cannot instruct all of those devices");
+      softly.assertThat(desk("hq-1", "assign").exit()).as("nothing was saved").isZero();
+
+      nodes.get("hq-1").kill();
+      field.ben.start(
+          "harrow ca revoke ca hq-1 && harrow ca announce hq-1.revocation --socket /run/port-1")
+          .shows("has taken");
+      start("hq-1");
+      nodes.get("hq-1").shows("ready");
+      desk("hq-1", "status --watch").shows("a peer says");
+      Job look = desk("hq-1", "fleet --wait 0");
+      Job order = desk("hq-1", "assign port-1 --leave ops --wait 0");
+      softly.assertThat(List.of(look.exit(), order.exit())).doesNotContain(0);
+      softly.assertThat(look.out()).contains("a peer says that hq-1 is revoked");
+      softly.assertThat(order.err()).contains("a peer says that hq-1 is revoked");
+      softly.assertAll();
     }
   }
 

@@ -102,7 +102,7 @@ public final class Board {
   private static Stream<Instruction.Given> given(Stream<Post> found) {
     return found.flatMap(post ->
         Instruction.parse(post.key, post.text).stream()
-            .map(it -> new Instruction.Given(it, post.stamp, post.madeMs)));
+            .map(it -> new Instruction.Given(it, post.stamp)));
   }
 
   private static int charsOf(Post post) {

@@ -28,7 +28,7 @@ public record Instruction(String device, String group, String coordinator, Wish 
   }
 
   /** Of two on one group, whoever gave them, the one with the higher stamp stands. */
-  public record Given(Instruction instruction, String stamp, long madeMs) {}
+  public record Given(Instruction instruction, String stamp) {}
 
   public String key() {
     return Board.key(Board.INSTRUCTION, device, group, coordinator);

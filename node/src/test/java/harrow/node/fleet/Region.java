@@ -243,7 +243,7 @@ final class Region implements AutoCloseable {
     Instruction.Given instruct(Device other, String group, Instruction.Wish wish) {
       Instruction instruction = new Instruction(other.name, group, name, wish);
       return new Instruction.Given(
-          instruction, put(other, instruction.key(), instruction.text()), 0);
+          instruction, put(other, instruction.key(), instruction.text()));
     }
 
     String put(Device other, String key, String text) {

@@ -1,0 +1,64 @@
+package harrow.cli.fleet;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.client.Event;
+import harrow.client.Member;
+import harrow.node.fleet.Board;
+import harrow.node.fleet.Instruction;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** What {@code harrow assign} at hq says of the instructions that stand. */
+class TallyTest {
+  private final Outpost valley = new Outpost("fleet.valley", Set.of("ana"));
+
+  @Test
+  void anOldAnswerOfADeviceThatIsOutOfTouchIsNotPassedOffAsThePresent() {
+    obeyed("hq", "1", new Instruction.Join());
+    assertThat(review().lines())
+        .containsExactly("join boats: done by ana", "Out of touch, so this may be out of date: ana");
+    assertThat(review().json().getFirst().get("may_be_old").asBoolean()).isTrue();
+
+    meet();
+
+    assertThat(review().lines()).containsExactly("join boats: done by ana");
+    assertThat(review().json().getFirst().get("may_be_old").asBoolean()).isFalse();
+  }
+
+  @Test
+  void norIsTheLackOfAnyInstruction() {
+    assertThat(review().lines()).contains("Out of touch, so this may be out of date: ana");
+  }
+
+  @Test
+  void anInstructionThatLostToAnotherCoordinatorsDoesNotJustVanish() {
+    meet();
+    obeyed("hq", "1", new Instruction.Leave(List.of()));
+    obeyed("north", "2", new Instruction.Join());
+
+    assertThat(review().lines())
+        .containsExactly(
+            "join boats: done by ana",
+            "hq's \"leave boats\" gave way to north's \"join boats\" at ana.");
+  }
+
+  private void obeyed(String coordinator, String stamp, Instruction.Wish wish) {
+    Instruction it = new Instruction("ana", "boats", coordinator, wish);
+    String answer = "{\"stamp\":\"%s\",\"result\":\"done\"}".formatted(stamp);
+    valley.board.take(new Board.Post(it.key(), coordinator, stamp, it.text(), 0));
+    valley.board.take(new Board.Post("answer+ana+boats+" + coordinator, "ana", stamp, answer, 0));
+  }
+
+  private void meet() {
+    List<Member> all = List.of(Member.parse("hq/1"), Member.parse("ana/1"));
+    valley.onView(0, new Event.View(valley.group, "v", all.getFirst(), all, List.of(), "", 1));
+  }
+
+  private Tally review() {
+    Tally tally = new Tally();
+    tally.review(valley, "ana", "hq");
+    return tally;
+  }
+}
