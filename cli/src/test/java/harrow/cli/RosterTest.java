@@ -154,6 +154,13 @@ class RosterTest {
   }
 
   @Test
+  void aCoordinatorWhoseRowIsBadIsNotSaidToHaveNone() throws IOException {
+    roster("name,groups,site,coordinators\nana,ops,Río,ana\nben,ops,port,ana\n");
+
+    assertThat(refused(APPLY)).contains("roster.csv:2: a site").doesNotContain("have no row");
+  }
+
+  @Test
   void aFileThatIsNoRosterIsRefused() throws IOException {
     roster("ana,ops\n");
     assertThat(refused(APPLY)).contains("has no header");

@@ -104,7 +104,6 @@ final class ApplyCommand implements Callable<Integer> {
     SortedMap<Integer, String> problems = new TreeMap<>(roster.problems());
     List<Change> changes = new ArrayList<>();
     FleetPlan fleet = new FleetPlan(roster.rows(), ca);
-    fleet.warnings().forEach(this::warn);
     Chore chore = new Chore("rows checked", roster.rows().size(), err());
     for (RosterFile.Row row : roster.rows()) {
       try {
@@ -123,6 +122,7 @@ final class ApplyCommand implements Callable<Integer> {
           "%s has %s, so nothing was written"
               .formatted(file, Words.count(problems.size(), "bad row")));
     }
+    fleet.warnings().forEach(this::warn);
     return changes;
   }
 
