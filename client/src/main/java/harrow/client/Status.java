@@ -118,7 +118,9 @@ public record Status(
     return revoked.contains(node) && !reissued.containsKey(node);
   }
 
-  /** Peers hang up on a revoked node without giving it the revocation, so this is only their word. */
+  /**
+   * Peers hang up on a revoked node without giving it the revocation, so this is only their word.
+   */
   public boolean isSaidToBeRevoked() {
     return peers.stream().anyMatch(peer -> peer.reach().equals("refuses_us"));
   }

@@ -61,8 +61,7 @@ final class Tally {
 
   List<ObjectNode> json() {
     return inOrder().stream()
-        .map(it ->
-            it.json().put("may_be_old", outOfTouch.contains(it.instruction().device())))
+        .map(it -> it.json().put("may_be_old", outOfTouch.contains(it.instruction().device())))
         .toList();
   }
 

@@ -11,13 +11,13 @@ import harrow.cli.front.Watchdog;
 import harrow.cli.front.Words;
 import harrow.client.Absence;
 import harrow.client.Client;
-import harrow.client.Status;
 import harrow.client.Event;
 import harrow.client.Outcome;
 import harrow.client.Payload;
 import harrow.client.Priority;
 import harrow.client.Saved;
 import harrow.client.Send;
+import harrow.client.Status;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -243,11 +243,7 @@ public final class PubCommand implements Callable<Integer> {
   }
 
   private static boolean isRefused(Client client) {
-    return client
-        .status()
-        .thenApply(Status::isSaidToBeRevoked)
-        .exceptionally(_ -> false)
-        .join();
+    return client.status().thenApply(Status::isSaidToBeRevoked).exceptionally(_ -> false).join();
   }
 
   private Duration hold() {

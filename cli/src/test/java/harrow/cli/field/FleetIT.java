@@ -117,8 +117,10 @@ class FleetIT {
       softly.assertThat(desk("hq-1", "assign").exit()).as("nothing was saved").isZero();
 
       nodes.get("hq-1").kill();
-      field.ben.start(
-          "harrow ca revoke ca hq-1 && harrow ca announce hq-1.revocation --socket /run/port-1")
+      field
+          .ben
+          .start(
+              "harrow ca revoke ca hq-1 && harrow ca announce hq-1.revocation --socket /run/port-1")
           .shows("has taken");
       start("hq-1");
       nodes.get("hq-1").shows("ready");

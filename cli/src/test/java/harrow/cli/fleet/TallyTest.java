@@ -18,7 +18,8 @@ class TallyTest {
   void anOldAnswerOfADeviceThatIsOutOfTouchIsNotPassedOffAsThePresent() {
     obeyed("hq", "1", new Instruction.Join());
     assertThat(review().lines())
-        .containsExactly("join boats: done by ana", "Out of touch, so this may be out of date: ana");
+        .containsExactly(
+            "join boats: done by ana", "Out of touch, so this may be out of date: ana");
     assertThat(review().json().getFirst().get("may_be_old").asBoolean()).isTrue();
 
     meet();

@@ -242,8 +242,7 @@ final class Region implements AutoCloseable {
     /** Returns once it is on this device's disk, and the client has gone. */
     Instruction.Given instruct(Device other, String group, Instruction.Wish wish) {
       Instruction instruction = new Instruction(other.name, group, name, wish);
-      return new Instruction.Given(
-          instruction, put(other, instruction.key(), instruction.text()));
+      return new Instruction.Given(instruction, put(other, instruction.key(), instruction.text()));
     }
 
     String put(Device other, String key, String text) {

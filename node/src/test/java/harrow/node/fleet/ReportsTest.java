@@ -44,6 +44,19 @@ class ReportsTest {
   }
 
   @Test
+  void aDeviceThatReturnsIsNoLongerReportedAsMissing() {
+    ben.kill();
+    region.run(25 * SECOND);
+    assertThat(reportOf(ana).missing()).isOne();
+
+    ben.start();
+    region.run(25 * SECOND);
+
+    assertThat(List.of(reportOf(ana), reportOf(ben), reportOf(hq)))
+        .allMatch(it -> it.missing() == 0 && it.groups().getFirst().isWell());
+  }
+
+  @Test
   void aSplitThatHealsInTimeCostsNoReport() {
     region.cutOff.add("valley");
     region.run(7 * SECOND);
