@@ -74,7 +74,7 @@ class Keeper(asyncio.Protocol):
 
     def request(self, op: str, **fields: Any) -> None:
         if not self.closed:
-            body = {"op": op, "group": GROUP, **fields}
+            body = {"op": op} if op == "status" else {"op": op, "group": GROUP, **fields}
             line = json.dumps(body).encode() + b"\n"
             self._note("out", body=condense(body))
             self._transport.write(line)
