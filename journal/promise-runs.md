@@ -5,6 +5,31 @@ and [docs/promises.md](../docs/promises.md) says what is checked today.
 
 ## Runs
 
+### Sealing anew, machines and tokens, on the native program
+
+**At `ebb200ee`, four runs with 515,147 sends found no loss, wrong answer or leak. They found one protocol bug that cost only time, and three rules that had stopped judging.**
+These were model-run: a model that had written none of the code extended a copy of `outside/check`, and wrote a second judge for keys, order, outcomes, revocation and tokens. Neither is in this repository.
+
+Nodes were pinned to three or four busy cores, so that they shared machines. Besides the usual faults, roots, whole machines and sites were killed, paused or made to flap, and each loss of a cascade fell during the last one's return.
+Every run revoked a device. An eighth group had `once` sends, with repeats and misuses, and in the last run sends whose answers a kill cut off.
+
+| seed | sites, round trip, loss | sends | deliveries | kills | slowest split, heal | broken |
+| --- | --- | --- | --- | --- | --- | --- |
+| 9101 | 18+4+3+3, 80 ms, 1% | 147,685 | 2,236,671 | 22 | 2.4 s, 3.3 s | none |
+| 9102 | 20+3+3, 80 ms, 1%, one hot group | 164,627 | 3,145,617 | 54 | 2.3 s, 2.2 s | none |
+| 9103 | 7+7+7+7, 240 ms, 3%, no labels | 93,572 | 1,483,594 | 36 | 2.7 s, 5.4 s | `arrival_is_told`, once |
+| 9104 | 12+8+6+4, 120 ms, 2% | 109,263 | 2,242,152 | 49 | 2.6 s, 2.8 s | none |
+
+The nodes counted 16,981 installs of prepared views and 37,598 early receipts. 25,085 sends that were made in an open view were delivered in a later one, held or sealed anew. No counter shows rounds or batched sends, so those were only provoked.
+The revoked device read none of the 399,169 sends of nodes that knew. Each of 7,684 tokens had one id, and none of 186,365 owed deliveries was lost. Twelve tokens were not judged, since their author's disk was replaced before another was seen to have them.
+
+- **Honest nodes dropped each other's frames as malformed,** 29 to 245 in a run. Logging the JVM's exceptions named the cause: [B1940](bugs/B1940-offers-carried-opening-markers.md).
+- **Promise 8 had been partly unchecked since `c0d081f6`.** The recorder's `status` request had a `group`, which the node then began to refuse, so `missing_is_remembered`, `arrival_is_told` and most of `missing_has_causes` had nothing to judge. That is mended from seed 9102 on, and the tour fails if it recurs.
+- **The one violation is the rule's error.** Five devices were named as missing during their very first joins, at the run's start. They had been in no view, so nothing was missed, and first joins cause no gap. The rule is unchanged, and is not among the tour's.
+- 3,867 sends reached a member that asked to join after they were made, and before their own `rekeying`. A held send may do so, and no client can tell one from a send that was sealed anew. So V22's rule about newcomers is not checked from outside.
+
+Planted in copies of a record, a second key, a delivered message called `refused` and a token with two ids each failed the second judge. A `stable` that overlooked dead members passed it, and failed `no_false_witness`.
+
 ### Kills, relays and deputies
 
 **At `4c95f763` the frozen checker found nothing in 267,716 sends. An extended copy found one short list of the missing that was called complete, which is not mended.**
