@@ -8,7 +8,7 @@ import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
 import java.util.List;
 
-/** Frames that a tree's neighbours exchange only when something is full (T1, T13, T14, O18). */
+/** Frames that a tree's neighbours exchange only when something is full or badly placed (T1, T13, T14, T17, O18). */
 public sealed interface LoadFrame extends Frame.ForGroup {
   static List<Kind> kinds() {
     return List.of(
@@ -18,7 +18,8 @@ public sealed interface LoadFrame extends Frame.ForGroup {
         new Kind(4, HeldBack.class, in -> HeldBack.read(in.text(), in)),
         new Kind(5, Full.class, in -> new Full(in.text())),
         // 6 was a nomination for some later view, on which this version must not act at once.
-        new Kind(7, TakeRoot.class, in -> new TakeRoot(in.text())));
+        new Kind(7, TakeRoot.class, in -> new TakeRoot(in.text())),
+        new Kind(0, Central.class, in -> new Central(in.text(), in.upTo(Integer.MAX_VALUE))));
   }
 
   private static int readPlace(Reader in) {
@@ -91,6 +92,14 @@ public sealed interface LoadFrame extends Frame.ForGroup {
 
   /** Down the tree: it holds more members than a view can list, so its newcomers must wait. */
   record Full(String group) implements LoadFrame {}
+
+  /** Up to a remote root: a site below is only so far from another. Back down: it should take over. */
+  record Central(String group, int nearestMs) implements LoadFrame {
+    @Override
+    public void write(Writer out) {
+      out.number(nearestMs);
+    }
+  }
 
   /** From a root to a head, and on through its site: my uplink is thin, so outrank me now. */
   record TakeRoot(String group) implements LoadFrame {}

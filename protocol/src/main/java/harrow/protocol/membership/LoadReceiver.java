@@ -14,6 +14,7 @@ record LoadReceiver(Overlay overlay, Traffic traffic, MemberCap cap, BottleneckF
       case LoadFrame.Placing placing when traffic.viewFor(from, placing.view()) != null ->
           overlay.balancer.onPlacing(from, placing);
       case LoadFrame.TakeRoot _ -> overlay.handover.onNominated(from);
+      case LoadFrame.Central central -> overlay.handover.onCentral(from, central);
       case LoadFrame.Full _ -> cap.onFull(from);
       case LoadFrame.Behind behind when traffic.viewFor(from, behind.view()) instanceof View view ->
           bottlenecks.onBehind(from, view, behind);

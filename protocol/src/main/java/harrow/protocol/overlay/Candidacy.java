@@ -59,6 +59,8 @@ public final class Candidacy {
             || station.isSiteStarting()
             || (station.label().isEmpty() && station.agenda.level().isStarved());
     provisional = unfit || (provisional && !(wouldDisplace(rank) && hangsFromASilentView()));
+    // The root is waiting for a nominee to take over.
+    provisional &= uplink != UplinkClass.NOMINATED || station.agenda.level().isStarved();
     tree.rerank(provisional ? Rank.provisional(rank) : rank, true);
   }
 

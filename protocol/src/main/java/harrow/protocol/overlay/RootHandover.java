@@ -3,6 +3,7 @@ package harrow.protocol.overlay;
 import static harrow.protocol.station.Agenda.LONG_AGO;
 
 import harrow.protocol.congestion.UplinkController;
+import harrow.protocol.frame.LoadFrame.Central;
 import harrow.protocol.frame.LoadFrame.TakeRoot;
 import harrow.protocol.frame.RollCallFrame.Cause;
 import harrow.protocol.link.Link;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Moves a group's root off an uplink that has proved thin, although nobody has declared it so (T1).
  * In place of calling a merge, the root nominates the child that has measured the most. That
- * outranks all others at once, so the tree turns over and it makes the view.
+ * outranks all others at once, so the tree turns over and it makes the view. While a group forms, a remote root does the same for a central child (T17).
  *
  * <p>One site rises, and none sinks. Thin sites learn that they are thin only once they are loaded,
  * so a root that stood back would be followed by the next thin one.
@@ -34,6 +35,7 @@ public final class RootHandover {
   private final Station station;
   private final Links links;
   private final Tree tree;
+  private final Remoteness remoteness;
   private long pressedUs = LONG_AGO;
   private long yieldsUntilUs = LONG_AGO;
   private long viewUs = LONG_AGO;
@@ -44,6 +46,7 @@ public final class RootHandover {
     this.station = station;
     this.links = links;
     this.tree = tree;
+    remoteness = new Remoteness(links, tree);
   }
 
   /**
@@ -54,6 +57,34 @@ public final class RootHandover {
     inUse |= viewHasMessages;
     long nowUs = station.nowUs();
     pressedUs = station.agenda.level() != Level.IDLE ? nowUs : pressedUs;
+    if (!inUse && !nominated) {
+      remoteness.volunteer();
+    }
+    followSite();
+  }
+
+  /**
+   * A site's members must rank side by side, and some come after the word has gone round. One that
+   * is better than the nominee takes over at once, or that would cost a second view.
+   */
+  private void followSite() {
+    long rank = Rank.behind(UplinkClass.NOMINATED, tree.rank());
+    if (!inUse && rank != tree.rank() && Rank.sameSite(rank, tree.place().root())) {
+      nominated = true;
+      if (rank < tree.place().root() && !Rank.isProvisional(tree.rank())) {
+        tree.rerank(rank, true);
+      }
+    }
+  }
+
+  public void onCentral(Link from, Central central) {
+    if (!tree.isParent(from)) {
+      remoteness.onCentral(from, central);
+    } else if (!inUse && remoteness.isCentralBeside(from)) {
+      onNominated(from);
+    } else if (!inUse && remoteness.wayToCentre() instanceof Link child) {
+      central.sendTo(child);
+    }
   }
 
   /** Whether the group has carried a message. */
@@ -74,17 +105,25 @@ public final class RootHandover {
   public boolean yields(Cause cause) {
     long nowUs = station.nowUs();
     boolean troubled = nowUs - viewUs < Promised.SPLIT_US && tree.spanUs() < Promised.FADE_US / 2;
-    if (cause != Cause.MERGE && cause != Cause.AGE && !(cause == Cause.LOSS && troubled)) {
+    boolean hasTime =
+        cause == Cause.MERGE || (inUse ? cause == Cause.AGE || (cause == Cause.LOSS && troubled) : cause == Cause.JOIN);
+    if (!hasTime) {
       return false;
-    } else if (inUse
-        && !nominated
+    } else if (!nominated
         && nowUs - yieldsUntilUs > Promised.HEAL_US
-        && isThin()
-        && betterChild() instanceof Link nominee) {
+        && nominee() instanceof Link nominee) {
       yieldsUntilUs = nowUs + Promised.FADE_US + 2 * tree.roundTripUs();
-      new TakeRoot(tree.group()).sendTo(nominee);
+      (inUse ? new TakeRoot(tree.group()) : new Central(tree.group(), 0)).sendTo(nominee);
     }
     return !station.agenda.due(yieldsUntilUs);
+  }
+
+  /** A move costs a group that is in use its open sends (V22), which only a thin uplink is worth. */
+  private @Nullable Link nominee() {
+    if (!inUse) {
+      return remoteness.wayToCentre();
+    }
+    return isThin() ? betterChild() : null;
   }
 
   /** A node that is short of processor time sees queues that are not in the network. */

@@ -40,6 +40,9 @@ public final class Tree {
     /** Whether it knows what this member believes of the tree's shape (T13). */
     boolean knowsPlacing;
 
+    /** Whether it has been told that this site would make a better root (T17). */
+    boolean knowsWeAreCentral;
+
     /** The view that it is known to be in, or 0. */
     public long view;
 
@@ -106,6 +109,9 @@ public final class Tree {
 
     /** Null if it has said that it goes by what another parent told it. */
     @Nullable Loads loads = Loads.NONE;
+
+    /** How near it says that another site is to its own (T17). */
+    long nearestUs = Long.MAX_VALUE;
 
     /** When it last said that it was starved (L20). */
     long starvedUs = Agenda.LONG_AGO;

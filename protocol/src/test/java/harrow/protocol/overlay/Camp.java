@@ -16,6 +16,7 @@ import harrow.protocol.frame.LoadFrame;
 import harrow.protocol.frame.TreeFrame;
 import harrow.protocol.link.Link;
 import harrow.protocol.membership.Observer;
+import harrow.protocol.network.Computer;
 import harrow.protocol.network.Network;
 import harrow.protocol.ordering.View;
 import harrow.protocol.roster.Rank;
@@ -24,10 +25,13 @@ import harrow.protocol.station.Contact;
 import harrow.testing.Draw;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
+import java.util.function.ToLongBiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Real engines in labelled sites, whose tree is read from the frames that they receive. */
@@ -36,13 +40,23 @@ final class Camp {
   static final String OTHER_GROUP = "drivers";
   private static final long CHAT_GAP_US = 100 * MS;
 
-  final Network network = new Network(1, new Network.Weather(10 * MS, 2 * MS, 0, 0));
+  /** What the way between two nodes adds to the weather's delay. */
+  ToLongBiFunction<Node, Node> distanceUs = (_, _) -> 0;
+
+  final Network network =
+      new Network(1, new Network.Weather(10 * MS, 2 * MS, 0, 0)) {
+        @Override
+        protected long distanceUs(Computer from, Computer to) {
+          return distanceUs.applyAsLong(nodeAt(from.address()), nodeAt(to.address()));
+        }
+      };
 
   /** By rank, so the root is first and each site's members follow their head. */
   final List<Node> nodes = new ArrayList<>();
 
   private final Entropy entropy = Entropy.seeded(Draw.seed(1));
   private final CertificateAuthority authority = CertificateAuthority.create(entropy);
+  private final Map<Address, Node> byAddress = new HashMap<>();
   private long tokens;
 
   Camp(int sites, int each) {
@@ -95,6 +109,10 @@ final class Camp {
     network.cut(other.contact.address(), one.contact.address());
   }
 
+  private Node nodeAt(Address address) {
+    return byAddress.get(address);
+  }
+
   private Node named(String name) {
     return nodes.stream().filter(node -> node.contact.name().equals(name)).findAny().orElseThrow();
   }
@@ -132,6 +150,7 @@ final class Camp {
     private Node(Contact contact, List<Address> peers, UplinkRate uplink) {
       super(Camp.this.network, "", contact.address());
       this.contact = contact;
+      byAddress.put(contact.address(), this);
       Engine.Settings settings =
           new Engine.Settings(
               authority.issue(contact.name(), List.of(GROUP, OTHER_GROUP), entropy),

@@ -147,6 +147,7 @@ final class Forgeries {
             new Report(GROUP, view, 0, all, all, new BitSet(), 1, Need.FROZEN),
             new Twin(GROUP, "ana", 1, 2, 0),
             new LoadFrame.TakeRoot(GROUP),
+            new LoadFrame.Central(GROUP, 0),
             new LoadFrame.Busy(GROUP, view, 1, 100),
             new LoadFrame.Placing(
                 GROUP, view, Fan.NARROW, List.of(new LoadFrame.Placing.Share(99, 100))),
