@@ -39,6 +39,11 @@ Without it `storm-96`'s calm median rose from 1.1 and 1.6 s to 1.6 and 2.3. So w
 The last was kept, since it needs no further frames and no word from a leader that may be starved. The gain rests mostly on one seed.
 On machines whose tunnels are dear, leaving may cost a full machine more than it saves. That has not been measured. In the calm of a real `storm-4000`, one machine in a hundred was over 80% busy.
 
+## Ten fresh seeds
+
+With that design and the other changes of its day, `hot-valley`'s wait p99 was 6.8, 3.0, 14.4, 16.9, 1.7, 3.9, 4.8, 1.6, 24.0 and 16.3 s. The fourth broke three deadlines. **The bar of 3 s is far from met.**
+The worst four had 10.7, 1.8, 8.9 and 5.7 s at `40e7adce`, and 14.2, 18.8, 27.4 and 11.6 with leaders switched off. So leaders are not what made them worse.
+
 ## The root's site
 
 We had blamed the hash that draws the root's site. Before building anything, we put every root in the sites that had most room, by hand.
@@ -49,6 +54,6 @@ We had blamed the hash that draws the root's site. Before building anything, we 
 | by hand | 10.2 | 4.2 | 3.2 |
 
 Under seeds 101 and 106 the full machines stayed within two points of where they were. They are slow ones that feed no other machine, and are filled by their own members' deliveries.
-So even a perfect choice misses the bar of 3 s. A real choice would come only once loads are known, and a root that moves then costs a view and the outcomes of open sends (V22). It was not built.
+So even a perfect choice misses the bar of 3 s. A real choice would come only once loads are known, and a root that moves then costs a view and the outcomes of open sends (V22). It was not built. [Distance](remote-roots.md) is known sooner.
 
 Nor was a head that gives up its place for being busy. It now keeps only its mates, about three forwarders and its far links, and a new head needs new far links just when time is short.
