@@ -8,7 +8,10 @@ import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
 import java.util.List;
 
-/** Frames that a tree's neighbours exchange only when something is full or badly placed (T1, T13, T14, T17, O18). */
+/**
+ * Frames that a tree's neighbours exchange only when something is full or badly placed (T1, T13,
+ * T14, T17, O18).
+ */
 public sealed interface LoadFrame extends Frame.ForGroup {
   static List<Kind> kinds() {
     return List.of(
@@ -93,7 +96,9 @@ public sealed interface LoadFrame extends Frame.ForGroup {
   /** Down the tree: it holds more members than a view can list, so its newcomers must wait. */
   record Full(String group) implements LoadFrame {}
 
-  /** Up to a remote root: a site below is only so far from another. Back down: it should take over. */
+  /**
+   * Up to a remote root: a site below is only so far from another. Back down: it should take over.
+   */
   record Central(String group, int nearestMs) implements LoadFrame {
     @Override
     public void write(Writer out) {

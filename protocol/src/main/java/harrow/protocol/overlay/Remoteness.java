@@ -22,7 +22,9 @@ final class Remoteness {
   /** A child must be this many times nearer to some site, so that like links move no root. */
   private static final int ADVANTAGE = 2;
 
-  /** No uplink has been measured so early. Cables and mobile networks are this near, radios seldom. */
+  /**
+   * No uplink has been measured so early. Cables and mobile networks are this near, radios seldom.
+   */
   private static final long CENTRAL_US = 70 * MS;
 
   private final Links links;
@@ -73,7 +75,8 @@ final class Remoteness {
             .toList();
     long ownUs = ways.isEmpty() ? 0 : nearestUs();
     return ways.stream()
-        .filter(child -> !tree.isRoot() || (ownUs >= REMOTE_US && child.nearestUs < ownUs / ADVANTAGE))
+        .filter(
+            child -> !tree.isRoot() || (ownUs >= REMOTE_US && child.nearestUs < ownUs / ADVANTAGE))
         .map(child -> child.link)
         .min(Comparator.comparingLong(link -> Rank.of(tree.group(), link.contact())))
         .orElse(null);

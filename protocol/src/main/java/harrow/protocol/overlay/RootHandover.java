@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Moves a group's root off an uplink that has proved thin, although nobody has declared it so (T1).
  * In place of calling a merge, the root nominates the child that has measured the most. That
- * outranks all others at once, so the tree turns over and it makes the view. While a group forms, a remote root does the same for a central child (T17).
+ * outranks all others at once, so the tree turns over and it makes the view. While a group forms, a
+ * remote root does the same for a central child (T17).
  *
  * <p>One site rises, and none sinks. Thin sites learn that they are thin only once they are loaded,
  * so a root that stood back would be followed by the next thin one.
@@ -106,7 +107,10 @@ public final class RootHandover {
     long nowUs = station.nowUs();
     boolean troubled = nowUs - viewUs < Promised.SPLIT_US && tree.spanUs() < Promised.FADE_US / 2;
     boolean hasTime =
-        cause == Cause.MERGE || (inUse ? cause == Cause.AGE || (cause == Cause.LOSS && troubled) : cause == Cause.JOIN);
+        cause == Cause.MERGE
+            || (inUse
+                ? cause == Cause.AGE || (cause == Cause.LOSS && troubled)
+                : cause == Cause.JOIN);
     if (!hasTime) {
       return false;
     } else if (!nominated
@@ -118,7 +122,9 @@ public final class RootHandover {
     return !station.agenda.due(yieldsUntilUs);
   }
 
-  /** A move costs a group that is in use its open sends (V22), which only a thin uplink is worth. */
+  /**
+   * A move costs a group that is in use its open sends (V22), which only a thin uplink is worth.
+   */
   private @Nullable Link nominee() {
     if (!inUse) {
       return remoteness.wayToCentre();
