@@ -44,3 +44,7 @@ A machine has finished a phase when it installs its last view. The shares are of
 - **Harrow did not recover** in the 80 s that followed. Among a thousand machines, one had half of its core withheld all through the run. Its groups' views came 10 to 20 s apart, and 978,000 sends were made again.
 - **Otherwise the machines mostly waited.** Two fifths of their time was idle while a typical message took five times its limit, and its receipts alone three times. Only 35% of views were prepared.
 - Machine 0 took five minutes to add up the findings, in scanning packed histograms.
+
+## The second run
+
+**The question.** With the lab mended, roots out of the convoys and one copy for each machine, does the whole network come through its run of crashes? The quarter is run first, on the same build.
