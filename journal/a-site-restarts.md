@@ -21,7 +21,7 @@ Our guesses were wrong. Few handshakes were shed, no wait for revocations reache
 | Joiners hang from whoever they meet, and each such member vetted them for 0.3 to 1.2 s, unknown to the root. A second merge then had to wait until the first had settled. | Reports say that newcomers are on their way, and the root waits up to 2.5 s. |
 | A joiner that was not yet under pressure outranked the root. Its call stopped the whole group and failed, and three or four views followed. | Joiners rank provisionally while their site elects its name. |
 | The root took its tree for whole too soon. It counted members that moved twice, and did not expect those that had said that they were absent (R6). | A newcomer that is being vetted holds the merge whatever the count, and the absent count as missing. |
-| A starved node made 16 pair keys in a poll, and every sender waited for them. | It makes 64. |
+| A starved node made 16 pair keys in a poll, and every sender waited for them. | It made 64 for a while, which was taken back. Signature checks share that quota, so a key then came late in 3 draws of 10 of `OverloadTest`, and the gain below is within the noise. The last row was measured with it. |
 
 ## What each step gained
 

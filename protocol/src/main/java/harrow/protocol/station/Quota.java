@@ -5,11 +5,8 @@ package harrow.protocol.station;
  * of it at once would leave its links unanswered meanwhile, and be taken for dead.
  */
 public final class Quota {
-  /**
-   * A starved node has about an eighth of a core, so even half takes it under 100 ms. Less would
-   * keep a whole group waiting for the pair keys of a member that has just started.
-   */
-  private static final int STARVED_PARTS = 2;
+  /** A starved node has about an eighth of a core, or less. */
+  private static final int STARVED_PARTS = 8;
 
   private final int size;
   private long left;
