@@ -413,3 +413,6 @@ The project's tests in the last column were not run or examined for this table.
 - P51: The Java library
 - P52: The commands do what the README shows
 - P53: All this holds for hundreds of members, at the speeds that R gives
+
+A fifth model-run check, on the native program of `a90f92ce`, had 170,842 sends and 60 kills. Neither judge found a violation.
+A peer that knew of a revocation was also paused on purpose. From about 1.2 s the revoked device got in and read up to six messages, at 4 of 8 nodes, against 3 of 8 at `40e7adce`. That is the limit B140.

@@ -7,7 +7,7 @@ What does the native node gain by itself? And do forwarders that are placed by m
 
 All are under seed 6128, once each. The last four ran in turn on one set of machines, and the first on another set on another day. Each column adds to the one before, but the last has no segmentation offload.
 
-| | `07192c7e` | [native](results/quarter/native.json), with the cheaper lab and installs | [forwarders and the clock](results/quarter/forwarders.json) | [`-Dharrow.gso=true`](results/quarter/segments.json) | [the wider windows](../docs/reports/storm-quarter.json), and less inlining |
+| | `07192c7e` | [native](results/quarter/native.json), with the cheaper lab and installs | [forwarders and the clock](results/quarter/forwarders.json) | [`-Dharrow.gso=true`](results/quarter/segments.json) | [the wider windows](results/quarter/windows.json), and less inlining |
 | --- | --- | --- | --- | --- | --- |
 | wait p50, ms | 1,410 | 891 | 616 | 614 | 616 |
 | wait p99, ms | 66,970 | 7,162 | 4,106 | 4,282 | 4,358 |
@@ -61,3 +61,7 @@ A third of the slowest hundredth was in one group of 255, whose root was in a co
 
 Seventy-five machines were also asked whether ticks that coincide within a machine share the tunnel's wake-ups, since no run on one machine has a tunnel.
 In two pairs of calm runs they took the median from 376 to 348 ms and from 364 to 337, and the p99 from 918 to 655 and from 694 to 614. The machines were no less busy: 43 and 43% against 44 and 40.
+
+**The bars held** in [one run](../docs/reports/storm-quarter.json) of `a90f92ce`, under the fresh seed 7412: a wait p99 of 1,562 ms, and machines 45% busy. That build adds aligned ticks, roots at central sites and one merge for a site that restarts.
+The slowest heal fell to 4.0 s. The seed has a tenth fewer deliveries than 6128, so the two runs differ by more than their code. One view left out a member that had been within reach; we did not trace it.
+Noticing a loss is now the largest part of the slowest hundredth, with 742 of its 1,900 ms.
