@@ -173,3 +173,22 @@ These too are the first timing layer's. The present ones are in [docs/defects.md
 Seeds 1 to 20,000 take three minutes on 30 cores. With the first timing layer, at b7292d7, none of them failed, and four of another 20,000 did.
 At 823493d one of 2,000 fresh seeds missed a deadline. The hunt is a test of safety and of coming to rest: its faults overlap, so it judged only 6% of its splits then.
 At 823493d two of the first 120 seeds of `loaded-hunt` stopped for good (B21).
+
+## `relief-300` on the JVM and as the native program
+
+These ran in turn, under seeds 7301 to 7303, on 32 virtual AMD EPYC cores. No run broke a promise, missed a message or made a needless view.
+The host withheld much processor time from the very first. The native node sends more packets, and its machine was never over 82% busy.
+
+| | `07deb2b6`, on the JVM | `dcc272b4`, [native](../docs/native.md) | bar |
+| --- | --- | --- | --- |
+| wait p99, ms | 2,022 / 1,140 / 902 | 822 / 877 / 746 | 350 |
+| wait p50, ms | 315 / 250 / 223 | 220 / 216 / 209 | 180 |
+| wait p99.9, ms | 2,883 / 1,843 / 1,595 | 1,569 / 1,550 / 1,400 | 900 |
+| calm wait p99, ms | 1,259 / 629 / 446 | 431 / 429 / 475 | 280 |
+| slowest split, ms | 2,555 / 1,741 / 1,630 | 1,494 / 1,644 / 1,600 | 900 |
+| slowest heal, ms | 3,208 / 2,230 / 1,217 | 1,279 / 1,182 / 1,067 | 800 |
+| cores for a node | 0.065 / 0.063 / 0.059 | 0.051 / 0.050 / 0.046 | 0.059 |
+| packets a second for a node | 397 / 438 / 459 | 556 / 556 / 549 | |
+| machine busy, % | 77 / 66 / 61 | 52 / 52 / 47 | |
+| largest node, MB | 123 / 119 / 114 | 66 / 59 / 56 | 120 |
+| time to form, s | 51 / 39 / 41 | 8.6 / 6.8 / 9.1 | 15 |
