@@ -48,3 +48,36 @@ A machine has finished a phase when it installs its last view. The shares are of
 ## The second run
 
 **The question.** With the lab mended, roots out of the convoys and one copy for each machine, does the whole network come through its run of crashes? The quarter is run first, on the same build.
+
+**It came through,** in [one run](../docs/reports/storm-4000.json) of `a90f92ce` under the fresh seed 7513, on other machines. No message was missed, but 48 deadlines were broken and 56 views were needless.
+The lab's mending and Harrow's changes were not run apart, and no machine was seen to lose half of its core this time. So it is not shown that Harrow would now recover from the first run's trouble.
+
+| a request, ms | took | limit | ordering | receipts | noticing | changing | merging |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| typical | 579 | 160 | 247 | 345 | 3 | 0 | 0 |
+| the slowest 1% | 3,026 and up | 820 | 1,398 | 1,742 | 679 | 516 | 10 |
+
+| phase | limit, s | half | 90% | last | nodes, % | sending, % | lab, % | withheld, % | waiting, % | why the last was last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| the start | 0.5 | 13.8 | 14.2 | 16.6 | 24 | 22 | 6 | 2 | 45 | waiting: 58% idle |
+| 50 valleys are cut off | 0.7 | 2.9 | 5.3 | 12.6 | 18 | 22 | 13 | 2 | 46 | waiting: one valley retried its views, on machines 17 to 54% idle |
+| they return | 0.5 | 5.8 | 17.2 | 17.5 | 19 | 24 | 12 | 2 | 42 | losses that no event caused, 10 and 16 s later; the slowest heal took 6.0 s |
+| the busiest node crashes | 0.7 | 2.1 | 2.9 | 4.1 | 17 | 24 | 13 | 2 | 44 | waiting: 34% idle |
+| it returns | 0.5 | 1.5 | 1.7 | 2.1 | 16 | 24 | 13 | 2 | 46 | waiting: 33% idle |
+| four sites lose power | 0.7 | 1.9 | 2.3 | 3.5 | 16 | 25 | 13 | 2 | 45 | waiting: 42% idle |
+| they return, with empty disks | 0.5 | 4.2 | 5.8 | 8.7 | 17 | 21 | 12 | 1 | 48 | more work: a restarted machine, 15% idle |
+| 120 join each of six groups | 0.5 | 5.0 | 5.3 | 5.7 | 18 | 23 | 13 | 2 | 44 | waiting: 40% idle |
+| they leave | 0.3 | 2.4 | 3.3 | 3.8 | 16 | 24 | 13 | 2 | 45 | waiting: 46% idle |
+| after the run of crashes | 0.5 | 1.5 | 2.0 | 2.1 | 16 | 22 | 12 | 2 | 48 | waiting: 34% idle |
+| the network splits in two | 0.7 | 2.8 | 3.6 | 14.6 | 19 | 23 | 12 | 2 | 45 | one late loss, not traced; the slowest split took 6.7 s |
+| it heals | 0.5 | 2.6 | 3.2 | 4.0 | 21 | 23 | 12 | 2 | 42 | waiting: 30% idle |
+
+**What stands in the way.** Both requests take 3.6 to 3.7 times their limits.
+
+- **Backlogs in a few busy groups.** Ordering and receipts are 72% of the slowest hundredth, and four groups hold two fifths of it. The surging `command-0` alone has 18%, after the valleys return.
+- **An isolated valley's own views.** In both runs a valley or two retried theirs for seconds, on machines that had room. The simulator does not show this, and the logs do not say why. Seven or more of the ten deadlines that the report lists are of this kind.
+- **Waiting, not computing.** The last machine of nearly every phase was a third idle or more. The mean machine spends 16 points in the nodes' own code, and 35 on sending and the lab.
+  All of a message's coding is [under 2% of a node](message-path.md), so a log in wire form was not built.
+- The lab took 14 points in the run of crashes, where it had taken 36. Its steady 12 are more than the quarter's 8, for a reason that we did not find.
+
+After this run a starved node's quota of checks went back from a half to an eighth ([why](a-site-restarts.md)). No large run has that.
