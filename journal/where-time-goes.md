@@ -50,7 +50,7 @@ A machine has finished a phase when it installs its last view. The shares are of
 **The question.** With the lab mended, roots out of the convoys and one copy for each machine, does the whole network come through its run of crashes? The quarter is run first, on the same build.
 
 **It came through,** in [one run](../docs/reports/storm-4000.json) of `a90f92ce` under the fresh seed 7513, on other machines. No message was missed, but 48 deadlines were broken and 56 views were needless.
-The lab's mending and Harrow's changes were not run apart, and no machine was seen to lose half of its core this time. So it is not shown that Harrow would now recover from the first run's trouble.
+The lab's mending and Harrow's changes were not run apart, and no machine lost over 26% of its core this time. So it is not shown that Harrow would now recover from the first run's trouble.
 
 | a request, ms | took | limit | ordering | receipts | noticing | changing | merging |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -75,7 +75,7 @@ The lab's mending and Harrow's changes were not run apart, and no machine was se
 **What stands in the way.** Both requests take 3.6 to 3.7 times their limits.
 
 - **Backlogs in a few busy groups.** Ordering and receipts are 72% of the slowest hundredth, and four groups hold two fifths of it. The surging `command-0` alone has 18%, after the valleys return.
-- **An isolated valley's own views.** In both runs a valley or two retried theirs for seconds, on machines that had room. The simulator does not show this, and the logs do not say why. Seven or more of the ten deadlines that the report lists are of this kind.
+- **An isolated valley's own views.** In both runs a valley or two retried theirs for seconds, on machines that had room. The simulator does not show this, and the logs do not say why. Seven of the ten deadlines that the report lists first name one such valley.
 - **Waiting, not computing.** The last machine of nearly every phase was a third idle or more. The mean machine spends 16 points in the nodes' own code, and 35 on sending and the lab.
   All of a message's coding is [under 2% of a node](message-path.md), so a log in wire form was not built.
 - The lab took 14 points in the run of crashes, where it had taken 36. Its steady 12 are more than the quarter's 8, for a reason that we did not find.
