@@ -81,3 +81,8 @@ The lab's mending and Harrow's changes were not run apart, and no machine lost o
 - The lab took 14 points in the run of crashes, where it had taken 36. Its steady 12 are more than the quarter's 8, for a reason that we did not find.
 
 After this run a starved node's quota of checks went back from a half to an eighth ([why](a-site-restarts.md)). No large run has that.
+
+## The third run
+
+**The question.** Why does a busy valley retry its views, and what holds a busy group back on machines that have room? The quarter, run with extra log lines for every verdict, call and slow search, showed neither.
+So the whole network runs with those lines, and with each machine's packets counted.
