@@ -5,8 +5,10 @@ import harrow.lab.plan.Plan;
 import harrow.lab.plan.Zipf;
 import harrow.lab.scenario.Action;
 import harrow.lab.scenario.Handling;
+import harrow.lab.scenario.Scenario;
 import harrow.lab.schedule.Situation;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalInt;
@@ -71,21 +73,31 @@ final class Traffic {
             .map(flow -> new Zipf(flow.senderSkew(), plan.nodes().size()))
             .toList();
     List<Demand> demands = Demand.of(plan);
+    BitSet joinable = joinable(plan);
     for (int i = 0; i < demands.size(); i++) {
-      if (mayBeLocal(plan.groups().get(demands.get(i).group()))) {
+      if (mayBeLocal(plan.groups().get(demands.get(i).group()), joinable)) {
         new Source(i, demands.get(i), ranks.get(demands.get(i).entry())).advance();
       }
     }
   }
 
   /** Each source has its own random stream, so one of a thousand directors can skip most. */
-  private boolean mayBeLocal(Plan.Group group) {
-    boolean joins =
-        plan.scenario().events().stream().anyMatch(event -> event.action() instanceof Action.Join);
+  private boolean mayBeLocal(Plan.Group group, BitSet joinable) {
     return group.members().stream().anyMatch(senders::isLocal)
-        || (joins
+        || (joinable.get(group.index())
             && group.pool().stream()
                 .anyMatch(site -> plan.sites().get(site).nodes().anyMatch(senders::isLocal)));
+  }
+
+  /** The groups to which some event may add members. */
+  private static BitSet joinable(Plan plan) {
+    BitSet groups = new BitSet();
+    for (Scenario.Event event : plan.scenario().events()) {
+      if (event.action() instanceof Action.Join join) {
+        groups.or(plan.groups(join.groups()));
+      }
+    }
+    return groups;
   }
 
   long nextUs() {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class TrafficTest {
@@ -29,8 +30,10 @@ class TrafficTest {
               """),
           2);
 
-  private static List<Arrival> arrivals(Situation situation, IntPredicate local) {
-    Traffic.Senders senders =
+  private static Traffic traffic(Plan plan, IntPredicate local) {
+    return new Traffic(
+        plan,
+        0,
         new Traffic.Senders() {
           @Override
           public boolean isLocal(int node) {
@@ -41,10 +44,30 @@ class TrafficTest {
           public boolean isReady(int node, int group) {
             return true;
           }
-        };
+        });
+  }
+
+  private static List<Arrival> arrivals(Situation situation, IntPredicate local) {
     List<Arrival> arrivals = new ArrayList<>();
-    new Traffic(PLAN, 0, senders).drain(Long.MAX_VALUE, situation, arrivals::add);
+    traffic(PLAN, local).drain(Long.MAX_VALUE, situation, arrivals::add);
     return arrivals;
+  }
+
+  /** Two groups of two out of eight nodes, with traffic in one, and a join to one. */
+  private static Plan withJoin(String busy, String joined) {
+    return Plan.of(
+        ScenarioParser.parse(
+            """
+            name = "join"
+            seed = 1
+            duration_s = 5
+            site = [{name = "a", nodes = 8}]
+            group = [{name = "g", size = 2, from = "*"}, {name = "h", size = 2, from = "*"}]
+            traffic = [{groups = "%s", per_s = 100, bytes = [64, 512]}]
+            event = [{at_s = 0, do = "join", groups = "%s", members = 6}]
+            """
+                .formatted(busy, joined)),
+        1);
   }
 
   private static Situation afterCrash() {
@@ -74,5 +97,29 @@ class TrafficTest {
     assertThat(arrivals(afterCrash(), node -> node < 2))
         .isEqualTo(
             arrivals(afterCrash(), _ -> true).stream().filter(each -> each.node() < 2).toList());
+  }
+
+  @Test
+  void aDirectorDrawsNothingForAGroupThatItsNodesCannotJoin() {
+    Plan plan = withJoin("g", "h");
+    List<Integer> members = plan.groups().getFirst().members();
+    assertThat(traffic(plan, node -> !members.contains(node)).nextUs()).isEqualTo(Long.MAX_VALUE);
+  }
+
+  @Test
+  void aDirectorOfJoinersSendsExactlyTheirShare() {
+    Plan plan = withJoin("g", "g");
+    IntPredicate joins = node -> !plan.groups().getFirst().members().contains(node);
+    Situation joined = new Schedule(plan, 0, List::getFirst).take().orElseThrow().after();
+    List<Arrival> all = new ArrayList<>();
+    List<Arrival> share = new ArrayList<>();
+    Map.of(traffic(plan, _ -> true), all, traffic(plan, joins), share)
+        .forEach((traffic, arrivals) -> {
+          IntStream.range(0, 8).forEach(node -> traffic.admit(0, node));
+          traffic.drain(Long.MAX_VALUE, joined, arrivals::add);
+        });
+    assertThat(share)
+        .isNotEmpty()
+        .isEqualTo(all.stream().filter(each -> joins.test(each.node())).toList());
   }
 }
