@@ -33,7 +33,9 @@ class ArchitectureTest {
           .importPackages("harrow");
 
   /** What the simulator drives. A seed repeats its history only if these are pure. */
-  private static final String[] SIMULATED = {"harrow.protocol..", "harrow.node.clients.."};
+  private static final String[] SIMULATED = {
+    "harrow.protocol..", "harrow.store..", "harrow.node.clients.."
+  };
 
   /**
    * What decides keys, views, order and outcomes. Seat only wires the parts together, and Spreader
@@ -52,12 +54,14 @@ class ArchitectureTest {
   @Test
   void dependenciesPointOneWay() {
     var layers = layeredArchitecture().consideringOnlyDependenciesInLayers();
-    for (String module : "crypto protocol node client serving bridge web tak lab cli".split(" ")) {
+    for (String module :
+        "crypto protocol store node client serving bridge web tak lab cli".split(" ")) {
       layers = layers.layer(module).definedBy("harrow." + module + "..");
     }
     layers = layers.whereLayer("crypto").mayNotAccessAnyLayer();
     layers = layers.whereLayer("protocol").mayOnlyAccessLayers("crypto");
-    layers = layers.whereLayer("node").mayOnlyAccessLayers("protocol", "crypto");
+    layers = layers.whereLayer("store").mayOnlyAccessLayers("protocol", "crypto");
+    layers = layers.whereLayer("node").mayOnlyAccessLayers("store", "protocol", "crypto");
     layers = layers.whereLayer("client").mayNotAccessAnyLayer();
     layers = layers.whereLayer("serving").mayOnlyAccessLayers("crypto");
     layers = layers.whereLayer("bridge").mayOnlyAccessLayers("client", "serving");

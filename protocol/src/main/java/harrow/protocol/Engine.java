@@ -16,6 +16,7 @@ import harrow.protocol.api.Protocol;
 import harrow.protocol.api.Result;
 import harrow.protocol.api.Send;
 import harrow.protocol.api.Status;
+import harrow.protocol.bulk.BulkLinks;
 import harrow.protocol.congestion.UplinkRate;
 import harrow.protocol.directory.Directory;
 import harrow.protocol.directory.Discovery;
@@ -31,7 +32,6 @@ import harrow.protocol.register.Registrar;
 import harrow.protocol.revocation.Vetter;
 import harrow.protocol.station.Contact;
 import harrow.protocol.station.Station;
-import harrow.protocol.store.BulkLinks;
 import java.util.List;
 
 /**

@@ -8,7 +8,7 @@ import harrow.client.StoreEvent;
 import harrow.client.Value;
 import harrow.node.fleet.Board;
 import harrow.node.fleet.Report;
-import harrow.protocol.store.Stamp;
+import harrow.store.Stamp;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;

@@ -18,7 +18,7 @@ public final class NodeClasses {
   public static void loadAll() {
     try (ZipFile jar = new ZipFile(System.getProperty("java.class.path"))) {
       for (ZipEntry entry : Collections.list(jar.entries())) {
-        if (entry.getName().matches("harrow/(crypto|protocol|node)/[^-]*\\.class")) {
+        if (entry.getName().matches("harrow/(crypto|protocol|store|node)/[^-]*\\.class")) {
           String name = entry.getName().replace(".class", "").replace('/', '.');
           Class.forName(name, false, NodeClasses.class.getClassLoader());
         }

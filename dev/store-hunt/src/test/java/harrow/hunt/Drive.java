@@ -5,7 +5,7 @@ import static harrow.protocol.station.Agenda.NEVER;
 import harrow.node.clients.Store;
 import harrow.node.store.Deferred;
 import harrow.node.store.InlineStore;
-import harrow.protocol.store.Replicas;
+import harrow.store.Replicas;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;

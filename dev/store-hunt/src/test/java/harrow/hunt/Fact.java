@@ -2,7 +2,7 @@ package harrow.hunt;
 
 import harrow.protocol.api.Priority;
 import harrow.protocol.api.Result;
-import harrow.protocol.store.GapReason;
+import harrow.store.GapReason;
 import java.util.List;
 import java.util.Set;
 

@@ -10,7 +10,7 @@ import harrow.hunt.Fact.Change;
 import harrow.hunt.Finding.Rule;
 import harrow.protocol.api.Priority;
 import harrow.protocol.api.Result;
-import harrow.protocol.store.GapReason;
+import harrow.store.GapReason;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;

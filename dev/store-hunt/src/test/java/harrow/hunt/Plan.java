@@ -4,7 +4,7 @@ import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.protocol.network.Network.Weather;
-import harrow.protocol.store.Limits;
+import harrow.store.Limits;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

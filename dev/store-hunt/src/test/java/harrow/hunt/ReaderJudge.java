@@ -15,7 +15,7 @@ import harrow.hunt.Fact.Reader;
 import harrow.hunt.History.Entry;
 import harrow.hunt.Messages.Message;
 import harrow.protocol.api.Result;
-import harrow.protocol.store.GapReason;
+import harrow.store.GapReason;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -53,12 +53,7 @@ class PlantedKeepingTest {
   @Test
   void aHolderThatSkipsAFeedsFirstMessageIsCaught() {
     Report report =
-        run(
-            5,
-            new Edit(
-                "protocol.store.FeedReply",
-                "lacking.nextPresent(0)",
-                "lacking.nextPresent(0) + 1"));
+        run(5, new Edit("store.FeedReply", "lacking.nextPresent(0)", "lacking.nextPresent(0) + 1"));
 
     assertThat(report.kept().lost())
         .isPositive()
@@ -71,7 +66,7 @@ class PlantedKeepingTest {
         run(
             5,
             new Edit(
-                "protocol.store.Unread",
+                "store.Unread",
                 "if (floor == null) {",
                 "floor = Cursor.START; if (floor == null) {"));
 
@@ -82,7 +77,7 @@ class PlantedKeepingTest {
 
   @Test
   void historyForANewcomerIsCaught() {
-    Report report = run(5, new Edit("protocol.store.Entitlement", "listed >= 0 &&", ""));
+    Report report = run(5, new Edit("store.Entitlement", "listed >= 0 &&", ""));
 
     assertThat(report.detail().violations())
         .isNotEmpty()

@@ -24,6 +24,7 @@ public final class Variant extends ClassLoader {
       List.of(
           "harrow.crypto.",
           "harrow.protocol.",
+          "harrow.store.",
           "harrow.node.",
           "harrow.lab.sim.",
           "harrow.lab.plan.Enrolment");

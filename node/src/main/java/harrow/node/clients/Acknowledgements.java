@@ -3,8 +3,8 @@ package harrow.node.clients;
 import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.station.Agenda.SECOND;
 
-import harrow.protocol.store.Had;
-import harrow.protocol.store.Unread;
+import harrow.store.Had;
+import harrow.store.Unread;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.stream.Stream;

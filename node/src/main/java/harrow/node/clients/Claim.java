@@ -1,8 +1,8 @@
 package harrow.node.clients;
 
-import harrow.protocol.store.Claims;
-import harrow.protocol.store.Stamp;
-import harrow.protocol.store.Will;
+import harrow.store.Claims;
+import harrow.store.Stamp;
+import harrow.store.Will;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -1,14 +1,14 @@
 package harrow.node.clients;
 
 import harrow.protocol.api.Event;
-import harrow.protocol.kept.Cursor;
-import harrow.protocol.kept.Digest;
-import harrow.protocol.kept.MessageId;
-import harrow.protocol.kept.Post;
-import harrow.protocol.store.Had;
-import harrow.protocol.store.PostReader;
-import harrow.protocol.store.Replica;
-import harrow.protocol.store.Unread;
+import harrow.store.Had;
+import harrow.store.PostReader;
+import harrow.store.Replica;
+import harrow.store.Unread;
+import harrow.store.kept.Cursor;
+import harrow.store.kept.Digest;
+import harrow.store.kept.MessageId;
+import harrow.store.kept.Post;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;

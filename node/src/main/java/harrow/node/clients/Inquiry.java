@@ -3,10 +3,10 @@ package harrow.node.clients;
 import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.NEVER;
 
-import harrow.protocol.kept.Cursor;
-import harrow.protocol.store.PostReader;
-import harrow.protocol.store.Receipts;
-import harrow.protocol.store.Replica;
+import harrow.store.PostReader;
+import harrow.store.Receipts;
+import harrow.store.Replica;
+import harrow.store.kept.Cursor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;

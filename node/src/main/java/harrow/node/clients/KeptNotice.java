@@ -1,10 +1,10 @@
 package harrow.node.clients;
 
-import harrow.protocol.kept.Cursor;
-import harrow.protocol.kept.MessageId;
-import harrow.protocol.store.Had;
-import harrow.protocol.store.PostReader;
-import harrow.protocol.store.Receipts;
+import harrow.store.Had;
+import harrow.store.PostReader;
+import harrow.store.Receipts;
+import harrow.store.kept.Cursor;
+import harrow.store.kept.MessageId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

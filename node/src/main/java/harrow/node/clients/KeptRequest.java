@@ -1,7 +1,7 @@
 package harrow.node.clients;
 
-import harrow.protocol.kept.Cursor;
-import harrow.protocol.kept.MessageId;
+import harrow.store.kept.Cursor;
+import harrow.store.kept.MessageId;
 import org.jspecify.annotations.Nullable;
 
 /** What a client asks about kept messages. */

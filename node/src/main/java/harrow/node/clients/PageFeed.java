@@ -4,7 +4,7 @@ import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.station.Agenda.SECOND;
 
-import harrow.protocol.store.Replica;
+import harrow.store.Replica;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;

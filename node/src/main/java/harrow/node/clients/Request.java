@@ -3,7 +3,7 @@ package harrow.node.clients;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Payload;
 import harrow.protocol.api.Priority;
-import harrow.protocol.kept.Cursor;
+import harrow.store.kept.Cursor;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,6 @@
 package harrow.node.clients;
 
-import harrow.protocol.kept.Cursor;
+import harrow.store.kept.Cursor;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package harrow.node.clients;
 
-import harrow.protocol.store.Replicas;
+import harrow.store.Replicas;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;

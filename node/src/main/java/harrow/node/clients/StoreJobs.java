@@ -1,6 +1,6 @@
 package harrow.node.clients;
 
-import harrow.protocol.store.Replica;
+import harrow.store.Replica;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;

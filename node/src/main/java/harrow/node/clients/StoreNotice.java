@@ -1,7 +1,7 @@
 package harrow.node.clients;
 
-import harrow.protocol.store.Replica;
-import harrow.protocol.store.Stamp;
+import harrow.store.Replica;
+import harrow.store.Stamp;
 
 /** What the store tells one client about a group. */
 public sealed interface StoreNotice

@@ -1,8 +1,8 @@
 package harrow.node.clients;
 
 import harrow.protocol.api.Bulk;
-import harrow.protocol.store.Kept;
-import harrow.protocol.store.Replicas;
+import harrow.store.Kept;
+import harrow.store.Replicas;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

@@ -8,7 +8,7 @@ import harrow.protocol.api.Event;
 import harrow.protocol.api.Priority;
 import harrow.protocol.api.Result;
 import harrow.protocol.api.Send;
-import harrow.protocol.store.Replica;
+import harrow.store.Replica;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;

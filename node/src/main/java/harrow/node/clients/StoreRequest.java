@@ -1,8 +1,8 @@
 package harrow.node.clients;
 
-import harrow.protocol.store.Draft;
-import harrow.protocol.store.Stamp;
-import harrow.protocol.store.Will;
+import harrow.store.Draft;
+import harrow.store.Stamp;
+import harrow.store.Will;
 import org.jspecify.annotations.Nullable;
 
 /** What a client asks of the store. */

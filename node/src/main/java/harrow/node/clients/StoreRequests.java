@@ -2,7 +2,7 @@ package harrow.node.clients;
 
 import harrow.protocol.api.Payload;
 import harrow.protocol.api.Send;
-import harrow.protocol.store.Will;
+import harrow.store.Will;
 import java.util.function.BiConsumer;
 
 /** Takes each of a client's requests for the store to the part that serves it. */

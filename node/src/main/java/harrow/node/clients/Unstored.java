@@ -1,6 +1,6 @@
 package harrow.node.clients;
 
-import harrow.protocol.kept.MessageId;
+import harrow.store.kept.MessageId;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;

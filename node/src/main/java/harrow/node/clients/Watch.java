@@ -1,7 +1,7 @@
 package harrow.node.clients;
 
 import harrow.node.clients.StoreNotice.Mark;
-import harrow.protocol.store.Replica;
+import harrow.store.Replica;
 import java.util.List;
 import java.util.function.Function;
 

@@ -3,7 +3,7 @@ package harrow.node.clients;
 import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.station.Agenda.SECOND;
 
-import harrow.protocol.store.Replicas;
+import harrow.store.Replicas;
 import java.util.function.Consumer;
 import java.util.function.Function;
 

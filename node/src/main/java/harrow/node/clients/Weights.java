@@ -3,8 +3,8 @@ package harrow.node.clients;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Result;
 import harrow.protocol.api.Status;
-import harrow.protocol.store.PostReader;
-import harrow.protocol.store.Replica;
+import harrow.store.PostReader;
+import harrow.store.Replica;
 import org.jspecify.annotations.Nullable;
 
 /** Estimates the memory that a queued {@link Notice} keeps in use. */

@@ -6,10 +6,10 @@ import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.protocol.api.Priority;
 import harrow.protocol.api.Result;
-import harrow.protocol.store.Claims;
-import harrow.protocol.store.Replica;
-import harrow.protocol.store.Stamp;
-import harrow.protocol.store.Will;
+import harrow.store.Claims;
+import harrow.store.Replica;
+import harrow.store.Stamp;
+import harrow.store.Will;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;

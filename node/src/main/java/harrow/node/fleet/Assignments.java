@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import harrow.crypto.Authority;
 import harrow.crypto.Credential;
-import harrow.protocol.store.Stamp;
+import harrow.store.Stamp;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;

@@ -8,7 +8,7 @@ import harrow.node.clients.Request;
 import harrow.node.fleet.Answer.Result;
 import harrow.node.fleet.Instruction.Given;
 import harrow.protocol.api.Protocol;
-import harrow.protocol.store.Draft;
+import harrow.store.Draft;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;

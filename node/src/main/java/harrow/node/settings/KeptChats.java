@@ -1,7 +1,7 @@
 package harrow.node.settings;
 
 import harrow.crypto.Names;
-import harrow.protocol.kept.Body;
+import harrow.store.kept.Body;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -4,11 +4,11 @@ import static harrow.node.socket.RequestParser.require;
 
 import harrow.node.clients.KeptRequest;
 import harrow.node.clients.Request;
-import harrow.protocol.kept.Attachment;
-import harrow.protocol.kept.Body;
-import harrow.protocol.kept.Cursor;
-import harrow.protocol.kept.MessageId;
-import harrow.protocol.store.Tokens;
+import harrow.store.Tokens;
+import harrow.store.kept.Attachment;
+import harrow.store.kept.Body;
+import harrow.store.kept.Cursor;
+import harrow.store.kept.MessageId;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 

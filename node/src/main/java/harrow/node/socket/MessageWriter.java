@@ -6,7 +6,7 @@ import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Payload;
 import harrow.protocol.api.Result;
-import harrow.protocol.kept.LivePost;
+import harrow.store.kept.LivePost;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;

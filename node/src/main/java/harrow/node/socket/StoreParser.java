@@ -6,9 +6,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import harrow.node.clients.Request;
 import harrow.node.clients.StoreRequest;
 import harrow.protocol.api.Payload;
-import harrow.protocol.store.Draft;
-import harrow.protocol.store.Stamp;
-import harrow.protocol.store.Will;
+import harrow.store.Draft;
+import harrow.store.Stamp;
+import harrow.store.Will;
 
 /**
  * Makes the store's requests from the fields of a line, or throws {@link IllegalArgumentException}.

@@ -1,7 +1,7 @@
 package harrow.node.store;
 
-import harrow.protocol.store.Kept;
-import harrow.protocol.store.Replicas;
+import harrow.store.Kept;
+import harrow.store.Replicas;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;

@@ -1,6 +1,6 @@
 package harrow.node.store;
 
-import harrow.protocol.store.StorageFailure;
+import harrow.store.StorageFailure;
 import java.util.List;
 import java.util.function.Consumer;
 

@@ -1,8 +1,8 @@
 package harrow.node.store;
 
 import harrow.node.clients.Store;
-import harrow.protocol.store.Refusal;
-import harrow.protocol.store.Replicas;
+import harrow.store.Refusal;
+import harrow.store.Replicas;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;

@@ -1,6 +1,6 @@
 package harrow.node.store;
 
-import harrow.protocol.store.StorageFailure;
+import harrow.store.StorageFailure;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;

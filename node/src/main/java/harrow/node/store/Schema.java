@@ -1,6 +1,6 @@
 package harrow.node.store;
 
-import harrow.protocol.store.RecordKind;
+import harrow.store.RecordKind;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;

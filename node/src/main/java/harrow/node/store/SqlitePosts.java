@@ -3,8 +3,8 @@ package harrow.node.store;
 import static harrow.protocol.station.Agenda.NEVER;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import harrow.protocol.kept.Spans;
-import harrow.protocol.store.PostStorage;
+import harrow.store.PostStorage;
+import harrow.store.kept.Spans;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;

@@ -5,10 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import harrow.crypto.Entropy;
 import harrow.crypto.Identity;
-import harrow.protocol.store.Ancestry;
-import harrow.protocol.store.GroupStorage;
-import harrow.protocol.store.Storage;
-import harrow.protocol.store.StorageFailure;
+import harrow.store.Ancestry;
+import harrow.store.GroupStorage;
+import harrow.store.Storage;
+import harrow.store.StorageFailure;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;

@@ -10,7 +10,7 @@ import harrow.node.store.MachineTime;
 import harrow.protocol.api.Payload;
 import harrow.protocol.api.Priority;
 import harrow.protocol.api.Result;
-import harrow.protocol.store.Limits;
+import harrow.store.Limits;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.OptionalLong;

@@ -10,7 +10,7 @@ import harrow.node.clients.Pair.Client;
 import harrow.node.store.InlineStore;
 import harrow.node.store.InlineStore.Fault;
 import harrow.protocol.api.Payload;
-import harrow.protocol.store.PostReader;
+import harrow.store.PostReader;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;

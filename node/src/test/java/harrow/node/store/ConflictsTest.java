@@ -7,10 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import harrow.node.store.Camp.Node;
 import harrow.protocol.api.Payload;
-import harrow.protocol.store.Draft;
-import harrow.protocol.store.LiveRecord;
-import harrow.protocol.store.RecordKind;
-import harrow.protocol.store.Stamp;
+import harrow.store.Draft;
+import harrow.store.LiveRecord;
+import harrow.store.RecordKind;
+import harrow.store.Stamp;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

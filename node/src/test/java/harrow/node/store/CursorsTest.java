@@ -3,7 +3,7 @@ package harrow.node.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.node.store.Camp.Node;
-import harrow.protocol.kept.Cursor;
+import harrow.store.kept.Cursor;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.Statement;

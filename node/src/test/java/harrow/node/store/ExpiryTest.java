@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harrow.node.store.Camp.Node;
 import harrow.protocol.api.Payload;
 import harrow.protocol.api.Priority;
-import harrow.protocol.kept.Body;
-import harrow.protocol.store.PostReader;
-import harrow.protocol.store.PostWriter;
+import harrow.store.PostReader;
+import harrow.store.PostWriter;
+import harrow.store.kept.Body;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

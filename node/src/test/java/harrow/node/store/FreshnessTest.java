@@ -4,7 +4,7 @@ import static harrow.protocol.station.Agenda.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.node.store.Camp.Node;
-import harrow.protocol.store.PostReader;
+import harrow.store.PostReader;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -4,11 +4,11 @@ import static harrow.protocol.station.Agenda.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.node.store.Camp.Node;
-import harrow.protocol.kept.LivePost;
-import harrow.protocol.kept.MessageId;
-import harrow.protocol.store.Had;
-import harrow.protocol.store.PostReader;
-import harrow.protocol.store.Unread;
+import harrow.store.Had;
+import harrow.store.PostReader;
+import harrow.store.Unread;
+import harrow.store.kept.LivePost;
+import harrow.store.kept.MessageId;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

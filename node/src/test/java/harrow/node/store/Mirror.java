@@ -2,8 +2,8 @@ package harrow.node.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import harrow.protocol.store.Replica;
-import harrow.protocol.store.Stamp;
+import harrow.store.Replica;
+import harrow.store.Stamp;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

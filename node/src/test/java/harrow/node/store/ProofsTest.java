@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.node.store.Camp.Node;
-import harrow.protocol.store.PostReader.Moment;
+import harrow.store.PostReader.Moment;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.Statement;

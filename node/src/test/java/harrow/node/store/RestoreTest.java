@@ -4,7 +4,7 @@ import static harrow.protocol.station.Agenda.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import harrow.protocol.store.Replica;
+import harrow.store.Replica;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

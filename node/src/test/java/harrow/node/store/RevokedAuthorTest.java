@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.node.store.Camp.Node;
 import harrow.protocol.api.Priority;
-import harrow.protocol.store.Limits;
-import harrow.protocol.store.Will;
+import harrow.store.Limits;
+import harrow.store.Will;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -8,8 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import harrow.node.store.Camp.Node;
-import harrow.protocol.store.LiveRecord;
-import harrow.protocol.store.Stamp;
+import harrow.store.LiveRecord;
+import harrow.store.Stamp;
 import harrow.testing.OpenBug;
 import java.io.IOException;
 import java.nio.file.Files;

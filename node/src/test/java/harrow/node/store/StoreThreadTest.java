@@ -7,7 +7,7 @@ import harrow.crypto.Entropy;
 import harrow.crypto.Identity;
 import harrow.node.clients.Store.Answer;
 import harrow.node.clients.Store.Ticket;
-import harrow.protocol.store.StorageFailure;
+import harrow.store.StorageFailure;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

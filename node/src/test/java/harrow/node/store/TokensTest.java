@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import harrow.node.store.Camp.Node;
 import harrow.protocol.api.Payload;
-import harrow.protocol.kept.Body;
-import harrow.protocol.kept.LivePost;
-import harrow.protocol.store.Limits;
-import harrow.protocol.store.Refusal;
-import harrow.protocol.store.Tokens;
+import harrow.store.Limits;
+import harrow.store.Refusal;
+import harrow.store.Tokens;
+import harrow.store.kept.Body;
+import harrow.store.kept.LivePost;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.protocol.api.Payload;
 import harrow.protocol.api.Priority;
-import harrow.protocol.kept.Body;
-import harrow.protocol.kept.MessageId;
-import harrow.protocol.store.PostWriter;
+import harrow.store.PostWriter;
+import harrow.store.kept.Body;
+import harrow.store.kept.MessageId;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -14,6 +14,15 @@ public interface Bulk {
   int MAX_PIECE_BYTES = 1200;
 
   /**
+   * An offer is lost if it comes before its receiver has installed the view, so the first repeat is
+   * soon.
+   */
+  long FIRST_REPEAT_US = 250_000;
+
+  /** An outsider must be absent at two looks so far apart, since most are only about to join. */
+  long LOOK_US = 4_000_000;
+
+  /**
    * A view, and this member's place in its tree.
    *
    * @param members their names, in the order that all of them have

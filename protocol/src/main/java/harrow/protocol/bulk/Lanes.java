@@ -1,0 +1,198 @@
+package harrow.protocol.bulk;
+
+import static harrow.protocol.station.Agenda.MS;
+
+import harrow.protocol.api.Bulk;
+import harrow.protocol.api.Neighbour;
+import harrow.protocol.congestion.Budget;
+import harrow.protocol.frame.StoreFrame;
+import harrow.protocol.link.Link;
+import harrow.protocol.link.Links;
+import harrow.protocol.station.Station;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/** Queues the exchange's pieces, and sends them when their links have room to spare (X5). */
+final class Lanes {
+  /** The uplink's budget refills without any packet arriving, so a waiting piece needs a timer. */
+  private static final long RETRY_US = 10 * MS;
+
+  /** On a quick link an offer has its receipt before its first repeat. */
+  private static final long QUICK_ROUND_TRIP_US = Bulk.FIRST_REPEAT_US * 3 / 5;
+
+  /** It also carries 1 Mbit/s, so that a needless reply is over in a second or two. */
+  private static final int QUICK_RATE = 125_000;
+
+  /** Pieces beyond either bound are dropped, and the exchange asks for them again. */
+  private static final int MAX_LINK_PIECES = 1 << 10;
+
+  private static final int MAX_NODE_PIECES = 8 << 10;
+
+  /** One neighbour in one group. */
+  final class Lane {
+    final Neighbour neighbour;
+    private final String group;
+    private final Link link;
+    private final NavigableMap<Integer, ArrayDeque<byte[]>> byTopic = new TreeMap<>();
+
+    /** Whether it came by a detour of its own, and so stays without being in the tree. */
+    boolean guest;
+
+    /** Whether either end has asked for it, so that the other must be told when it ends. */
+    boolean wasDetour;
+
+    private Lane(String group, Link link) {
+      this.group = group;
+      this.link = link;
+      neighbour = neighbour(link.name(), wayOf(link));
+    }
+
+    /** See {@link harrow.protocol.api.Bulk#send}. */
+    void send(int topic, List<byte[]> pieces) {
+      if (!Piece.standsAlone(topic)) {
+        withdraw(topic);
+        int taken = pieces.size() == 1 ? 1 : Math.clamp(roomFor(link), 1, pieces.size());
+        byTopic.put(topic, new ArrayDeque<>(pieces.subList(0, taken)));
+        count(taken);
+      } else if (roomFor(link) > 0) {
+        byTopic.computeIfAbsent(topic, _ -> new ArrayDeque<>()).addAll(pieces);
+        count(pieces.size());
+      }
+      busy.add(this);
+      station.agenda.soon();
+    }
+
+    void withdraw(int topic) {
+      if (byTopic.remove(topic) instanceof ArrayDeque<byte[]> pieces) {
+        count(-pieces.size());
+      }
+    }
+
+    void close() {
+      busy.remove(this);
+      List.copyOf(byTopic.keySet()).forEach(this::withdraw);
+      if (users.merge(link, -1, Integer::sum) == 0) {
+        users.remove(link);
+        paces.remove(link);
+      }
+    }
+
+    private void count(int pieces) {
+      queued += pieces;
+      if (queuedByLink.merge(link, pieces, Integer::sum) == 0) {
+        queuedByLink.remove(link);
+      }
+    }
+  }
+
+  private final Station station;
+  private final Links links;
+  private final Set<Lane> busy = new LinkedHashSet<>();
+  private final Map<Link, Integer> users = new HashMap<>();
+  private final Map<Link, Scavenger> paces = new HashMap<>();
+  private final Map<Link, Integer> queuedByLink = new HashMap<>();
+  private int queued;
+  private long lastId;
+  private int turn;
+
+  Lanes(Station station, Links links) {
+    this.station = station;
+    this.links = links;
+  }
+
+  Lane open(String group, Link link) {
+    users.merge(link, 1, Integer::sum);
+    return new Lane(group, link);
+  }
+
+  /** Closes those of the lanes, and takes them out. */
+  static void closeIf(Map<Link, Lane> some, Predicate<Link> which) {
+    List<Lane> closed = some.values().stream().filter(lane -> which.test(lane.link)).toList();
+    closed.forEach(Lane::close);
+    some.values().removeAll(closed);
+  }
+
+  Neighbour neighbour(String name, Neighbour.Way way) {
+    return new Neighbour(++lastId, name, way);
+  }
+
+  boolean isAnyBusy(Map<Link, Lane> some) {
+    return !busy.isEmpty() && some.values().stream().anyMatch(busy::contains);
+  }
+
+  /** Sends what there is room for, but nothing of the groups that must wait. */
+  void fill(Predicate<String> mustWait) {
+    if (busy.isEmpty()) {
+      return;
+    }
+    List<Lane> senders = new ArrayList<>(busy);
+    senders.removeIf(lane -> mustWait.test(lane.group));
+    Collections.rotate(senders, senders.isEmpty() ? 0 : turn);
+    while (!senders.isEmpty()) {
+      senders.removeIf(lane -> !sendOne(lane));
+    }
+  }
+
+  private int roomFor(Link link) {
+    return Math.min(MAX_LINK_PIECES - queuedByLink.getOrDefault(link, 0), MAX_NODE_PIECES - queued);
+  }
+
+  private boolean sendOne(Lane lane) {
+    Link link = lane.link;
+    if (lane.byTopic.isEmpty()) {
+      busy.remove(lane);
+      return false;
+    }
+    if (!hasRoom(link)) {
+      var _ = station.agenda.due(station.nowUs() + RETRY_US);
+      return false;
+    }
+    ArrayDeque<byte[]> first = lane.byTopic.firstEntry().getValue();
+    byte[] piece = first.remove();
+    lane.count(-1);
+    new StoreFrame(lane.group, piece).sendTo(link);
+    if (link.isFar()) {
+      paces
+          .computeIfAbsent(link, _ -> new Scavenger(rateTo(link)))
+          .spend(station.nowUs(), piece.length, 3 * RETRY_US, link.minRttUs(), link.queueUs());
+    }
+    if (first.isEmpty()) {
+      lane.byTopic.pollFirstEntry();
+    }
+    turn = station.pick(Integer.MAX_VALUE);
+    return true;
+  }
+
+  private boolean hasRoom(Link link) {
+    if (link.room() <= 0 || link.isClaimed() || link.isDown()) {
+      return false;
+    }
+    return !link.isFar()
+        || (!links.budget().isFull()
+            && (!(paces.get(link) instanceof Scavenger pace) || pace.allows(station.nowUs())));
+  }
+
+  private Neighbour.Way wayOf(Link link) {
+    if (!link.isFar()) {
+      return Neighbour.Way.NEAR;
+    }
+    return link.minRttUs() <= QUICK_ROUND_TRIP_US && rateTo(link) >= QUICK_RATE
+        ? Neighbour.Way.QUICK
+        : Neighbour.Way.SLOW;
+  }
+
+  /** The bytes a second that both uplinks are known to carry. */
+  private double rateTo(Link link) {
+    Budget own = links.budget();
+    return Math.min(Math.max(own.controller.capacity(), own.knownRate()), link.peerRate());
+  }
+}

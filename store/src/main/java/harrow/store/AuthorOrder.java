@@ -1,0 +1,454 @@
+package harrow.store;
+
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.NEVER;
+import static harrow.protocol.station.Agenda.SECOND;
+
+import harrow.store.kept.Post;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds a kept message back from clients while an earlier one of its author may still come (H6).
+ * Only the word of that author ends the wait or, if it is away, that of all members within reach.
+ */
+final class AuthorOrder {
+  /** A message that one of a higher priority has overtaken mostly comes before this is over. */
+  private static final long FIRST_GAP_US = SECOND;
+
+  /** The author is asked again at least this often, since what is awaited may expire there. */
+  private static final long LONGEST_GAP_US = 30 * SECOND;
+
+  /**
+   * One that has expired while it waited stays for this long, so that clients can be told of it.
+   */
+  static final long READING_US = 10 * SECOND;
+
+  /** The wait for one author's earlier messages. */
+  private static final class Wait {
+    /** The view in which the last of the waiting ones came, or the first without their author. */
+    long sinceView;
+
+    boolean wasPresent;
+    @Nullable Listing listing;
+
+    /** Up to this time its author, or an older build on the way, has said that it cannot list. */
+    long unlistedUpToUs;
+
+    /** Whether nobody within reach has the predecessor. An order that is given is for good. */
+    boolean awaitsReader;
+
+    /** Whether one came in its view, and so perhaps before the header of its predecessor. */
+    boolean cameLive;
+
+    /** Until then, word that its author's disk hangs may be older than the last live one. */
+    long doubtsHangUntilUs;
+
+    /** Whether the listing may lack messages to which this device has yet to be added (H11). */
+    boolean mayBeLeftOut;
+
+    /** The first that could not be let through, unless it is this node's own and in flight. */
+    @Nullable Feed feed;
+
+    @Nullable Post post;
+    long askUs;
+    long gapUs = FIRST_GAP_US;
+  }
+
+  private final String self;
+  private final Reach reach;
+
+  private final KeptGaps gaps;
+  private final Parity parity;
+  private final Records records;
+  private final PostStorage rows;
+  private final Feeds feeds;
+  private final Arrivals arrivals;
+  private final Omissions omissions;
+  private final FarHolders farHolders;
+  final Overtaken overtaken;
+  private final Forks forks;
+
+  /** The time of each author's latest message that has been let through. */
+  private final Map<String, Long> releasedUs = new HashMap<>();
+
+  /** The last view of this run in which each author's earlier ones were out of reach. */
+  private final Map<String, Long> givenUpIn = new HashMap<>();
+
+  /** The authors that may have waiting messages. */
+  private final Map<String, Wait> waits = new LinkedHashMap<>();
+
+  /** Those of them whose first message may have become free to go. */
+  private final Set<String> stirred = new HashSet<>();
+
+  private long dueUs = NEVER;
+
+  AuthorOrder(
+      String self,
+      Records records,
+      Reach reach,
+      Feeds feeds,
+      Arrivals arrivals,
+      Omissions omissions,
+      FarHolders farHolders,
+      KeptGaps gaps,
+      Parity parity) {
+    this.parity = parity;
+    this.gaps = gaps;
+    this.self = self;
+    this.reach = reach;
+    this.records = records;
+    this.feeds = feeds;
+    this.arrivals = arrivals;
+    this.omissions = omissions;
+    this.farHolders = farHolders;
+    rows = records.shelf.posts();
+    overtaken = new Overtaken(records.shelf);
+    forks = new Forks(records, feeds, overtaken);
+    feeds.all().forEach(feed -> releasedUs.merge(feed.author.name(), feed.releasedUs, Math::max));
+    for (long key : rows.feedsWithWaiting()) {
+      if (feeds.find(key) instanceof Feed feed) {
+        await(feed.author.name(), 0);
+      }
+    }
+  }
+
+  private Wait await(String author, long patienceUs) {
+    long askUs = records.nowUs() + patienceUs;
+    Wait wait = waits.computeIfAbsent(author, _ -> new Wait());
+    wait.askUs = wait.askUs == 0 ? askUs : wait.askUs;
+    wait.awaitsReader = false;
+    wait.sinceView = reach.view();
+    stirred.add(author);
+    return wait;
+  }
+
+  /** Gives a new message its arrival, or has it wait. */
+  long admit(Feed feed, Post post, boolean late, long freshUntilUs) {
+    String author = feed.author.name();
+    if (waits.containsKey(author) || feed.inFlight.contains(post.seq()) || !follows(feed, post)) {
+      Wait wait = await(author, late || post.seq() == 1 ? 0 : FIRST_GAP_US);
+      wait.cameLive |= !late;
+      if (!late && reach.isHung(author)) {
+        wait.doubtsHangUntilUs = records.nowUs() + HungDisk.LEASE_US;
+      }
+      return PostStorage.WAITING;
+    }
+    forks.onTurn(feed, post, late, freshUntilUs, releasedUs(author));
+    return release(feed, post, true);
+  }
+
+  /** Whether all earlier messages of its author have been let through, or are out of reach. */
+  private boolean follows(Feed feed, Post post) {
+    String author = feed.author.name();
+    if (feed.mayFollowLost && post.seq() == 1) {
+      return false;
+    }
+    if (post.timeUs() > releasedUs(author)) {
+      return post.previousUs() <= releasedUs(author)
+          && (isOutOfReach(author) || !overtaken.hasAnyBefore(author, post));
+    }
+    // It was given up for lost, so it has a holder within reach that may have earlier ones too.
+    return !overtaken.hasAnyBefore(author, post)
+        && (post.previousUs() == 0 || hasArrival(post.previousUs()));
+  }
+
+  private boolean isOutOfReach(String author) {
+    return givenUpIn.get(author) instanceof Long view
+        && view == reach.view()
+        && !reach.isPresent(author);
+  }
+
+  private boolean hasArrival(long timeUs) {
+    boolean[] found = {false};
+    rows.byTime(
+        timeUs - 1,
+        Long.MAX_VALUE,
+        row -> {
+          found[0] = row.timeUs() == timeUs && row.arrival() != PostStorage.WAITING;
+          return false;
+        });
+    return found[0];
+  }
+
+  private long releasedUs(String author) {
+    return releasedUs.getOrDefault(author, 0L);
+  }
+
+  private long release(Feed feed, Post post, boolean unread) {
+    long timeUs = post.timeUs();
+    if (overtaken.contains(feed.author.name(), timeUs)) {
+      overtaken.remove(feed.author.name(), Math.min(post.previousUs(), timeUs - 1), timeUs);
+    }
+    feed.releasedUs = Math.max(feed.releasedUs, timeUs);
+    feeds.touch(feed);
+    releasedUs.merge(feed.author.name(), timeUs, Math::max);
+    reach.outsiders.onChanged();
+    stirred.add(feed.author.name());
+    return arrivals.next(unread);
+  }
+
+  /** Whether the last offer to outsiders had all that this node has or awaits of that author. */
+  boolean isSettled(String author) {
+    return !(waits.get(author) instanceof Wait wait && !wait.awaitsReader)
+        && !reach.outsiders.hasNews();
+  }
+
+  /** A client is reading, so what waited only for lack of one goes now. */
+  void onReader() {
+    for (Map.Entry<String, Wait> each : List.copyOf(waits.entrySet())) {
+      if (each.getValue().awaitsReader) {
+        releaseSome(each.getKey(), each.getValue(), true);
+      }
+    }
+  }
+
+  boolean awaitsMessages() {
+    return waits.values().stream().anyMatch(wait -> !wait.awaitsReader);
+  }
+
+  boolean isWaiting() {
+    return !waits.isEmpty();
+  }
+
+  boolean isWaiting(String author) {
+    return waits.containsKey(author);
+  }
+
+  void onListing(String author, Listing.Question asked, @Nullable Listing listing) {
+    if (waits.get(author) instanceof Wait wait) {
+      wait.listing = listing;
+      wait.unlistedUpToUs = listing == null ? asked.upToUs() : 0;
+      wait.mayBeLeftOut =
+          listing != null
+              && listing.omittedAgeMs() != Listing.NONE_OMITTED
+              && omissions.mayHaveBelonged(author, records.nowUs() - listing.omittedAgeMs() * MS);
+      if (listing != null && listing.whole()) {
+        overtaken.narrow(author, listing, this::hasArrival);
+      }
+      stirred.add(author);
+    }
+  }
+
+  /** A message of that feed is no longer in flight. */
+  void stir(Feed feed) {
+    stirred.add(feed.author.name());
+  }
+
+  /** Lets through all of that author's messages that wait for nothing any more. */
+  void releaseNow(String author) {
+    boolean more = true;
+    while (more && waits.get(author) instanceof Wait wait) {
+      more = releaseSome(author, wait, false);
+    }
+  }
+
+  /** Lets through what may go, and returns when to look again. */
+  long advance() {
+    long nextUs = NEVER;
+    for (Map.Entry<String, Wait> each : List.copyOf(waits.entrySet())) {
+      nextUs = Math.min(nextUs, advance(each.getKey(), each.getValue()));
+    }
+    stirred.retainAll(waits.keySet());
+    return nextUs;
+  }
+
+  private long advance(String author, Wait wait) {
+    long nowUs = records.nowUs();
+    boolean doubtsHang = nowUs < wait.doubtsHangUntilUs && reach.isHung(author);
+    boolean present = !author.equals(self) && (reach.isPresent(author) || doubtsHang);
+    if (present != wait.wasPresent) {
+      wait.wasPresent = present;
+      wait.sinceView = reach.view();
+    }
+    // A member may never vouch to an outsider, whose wait then ends just before an expiry (H10).
+    long endUs = reach.outsiders.areSpent() ? rows.firstDueUsOfWaiting(author) - SECOND : NEVER;
+    boolean hasAll =
+        nowUs >= endUs
+            || (reach.hasAllOf(author, wait.sinceView)
+                && !omissions.awaits(author)
+                && ((present && wait.unlistedUpToUs == 0)
+                    || author.equals(self)
+                    || (reach.isSteady() && !farHolders.mayHave(author))));
+    if (hasAll && present && wait.listing != null && !wait.listing.whole()) {
+      overtaken.narrow(author, wait.listing, this::hasArrival);
+    }
+    boolean givesUp =
+        hasAll
+            && !present
+            && !author.equals(self)
+            && (wait.cameLive || feeds.of(author).stream().anyMatch(farHolders::isLacking));
+    if (givesUp) {
+      endUs = rows.firstDueUsOfWaiting(author) - SECOND;
+      hasAll = nowUs >= endUs;
+    }
+    if ((stirred.remove(author)
+            || (wait.feed != null && wait.post != null && isNext(author, wait, wait.post, hasAll)))
+        && releaseSome(author, wait, hasAll)) {
+      return nowUs;
+    }
+    if (givesUp
+        && !wait.awaitsReader
+        && wait.feed != null) { // Any client that is attached reads after a change.
+      feeds.touch(wait.feed);
+    }
+    wait.awaitsReader = givesUp;
+    if (!present || !(wait.feed instanceof Feed feed) || !(wait.post instanceof Post post)) {
+      return endUs > nowUs ? endUs : NEVER;
+    }
+    if (nowUs >= wait.askUs) {
+      long latestUs =
+          feeds.of(author).stream()
+              .mapToLong(each -> each.isFile() ? 0 : each.latestUs)
+              .max()
+              .orElse(0);
+      reach.polls.askAuthor(feed, post.seq(), toldUpToUs(author), latestUs);
+      wait.askUs = nowUs + wait.gapUs;
+      wait.gapUs = Math.min(2 * wait.gapUs, LONGEST_GAP_US);
+    }
+    return Math.min(wait.askUs, doubtsHang ? wait.doubtsHangUntilUs : NEVER);
+  }
+
+  /** No message of that author up to this time is awaited. */
+  private long toldUpToUs(String author) {
+    return overtaken.firstUs(author).orElse(releasedUs(author));
+  }
+
+  /**
+   * Whether no holder within reach has an earlier message for this node.
+   *
+   * @param hasAll whether this node has all that they have offered
+   */
+  private boolean isNext(String author, Wait wait, Post post, boolean hasAll) {
+    if (!hasAuthorsWord(wait, post.timeUs())) {
+      return hasAll;
+    }
+    // Only the author's listing covers what has yet to go out, since no offer includes that.
+    if (overtaken.hasAnyBefore(author, post)) {
+      return false;
+    }
+    if (post.timeUs() <= releasedUs(author)) {
+      return hasAll;
+    }
+    return wait.listing instanceof Listing listing
+        && listing.showsNoneBetween(releasedUs(author), post.timeUs())
+        && ((listing.whole() && !wait.mayBeLeftOut) || hasAll);
+  }
+
+  /** Whether it is for the author to say what comes before that time. */
+  private static boolean hasAuthorsWord(Wait wait, long timeUs) {
+    return wait.wasPresent && timeUs > wait.unlistedUpToUs;
+  }
+
+  /** Returns whether it has stopped only to give other work its turn. */
+  private boolean releaseSome(String author, Wait wait, boolean hasAll) {
+    wait.feed = null;
+    wait.post = null;
+    int messages = 0;
+    int bytes = 0;
+    // The pages grow, since most looks end at the first message.
+    while (messages < Posts.BATCH_ROWS && bytes < Posts.BATCH_BYTES) {
+      List<HeldPost> page = firstWaiting(author, messages + 1, Posts.BATCH_BYTES - bytes);
+      if (page.isEmpty()) {
+        waits.remove(author);
+        return false;
+      }
+      for (HeldPost held : page) {
+        if (held.feed().inFlight.contains(held.post().seq())) {
+          return false;
+        }
+        boolean follows = follows(held.feed(), held.post());
+        if (!follows && !isNext(author, wait, held.post(), hasAll)) {
+          stopAt(held, wait, messages > 0);
+          return false;
+        }
+        if (!follows) {
+          skipTo(held, wait);
+        }
+        letThrough(held);
+        messages++;
+        bytes += held.row().bytes().length;
+      }
+    }
+    return true;
+  }
+
+  private List<HeldPost> firstWaiting(String author, int most, int mostBytes) {
+    List<HeldPost> page = new ArrayList<>();
+    int[] bytes = {0};
+    rows.waiting(
+        author,
+        row -> {
+          if (feeds.find(row.feed()) instanceof Feed feed) {
+            page.add(HeldPost.of(feed, row));
+            bytes[0] += row.bytes().length;
+          }
+          return page.size() < most && bytes[0] < mostBytes;
+        });
+    return page;
+  }
+
+  private void stopAt(HeldPost held, Wait wait, boolean hasProgressed) {
+    String author = held.feed().author.name();
+    wait.feed = held.feed();
+    wait.post = held.post();
+    boolean needsListing =
+        wait.listing instanceof Listing listing
+            && (overtaken.hasAnyBefore(author, held.post())
+                ? hasProgressed || toldUpToUs(author) >= listing.upToUs()
+                : held.row().timeUs() > listing.upToUs());
+    if (needsListing) {
+      wait.listing = null;
+      wait.askUs = records.nowUs() + (hasProgressed ? 0 : FIRST_GAP_US);
+      wait.gapUs = FIRST_GAP_US;
+    }
+  }
+
+  /** That message is about to be told without an earlier one. */
+  private void skipTo(HeldPost held, Wait wait) {
+    String author = held.feed().author.name();
+    Post post = held.post();
+    boolean isOutOfReach = !hasAuthorsWord(wait, post.timeUs()) && !author.equals(self);
+    gaps.beforeSkip(held.feed(), post, isOutOfReach);
+    if (isOutOfReach) {
+      givenUpIn.put(author, reach.view());
+      if (post.previousUs() > releasedUs(author) && post.previousUs() < post.timeUs()) {
+        overtaken.add(author, releasedUs(author), post.previousUs());
+      }
+    }
+  }
+
+  private void letThrough(HeldPost held) {
+    PostStorage.Row row = held.row();
+    forks.onTurn(
+        held.feed(),
+        held.post(),
+        held.late(),
+        Freshness.load(held.freshness(), records.shelf),
+        releasedUs(held.feed().author.name()));
+    rows.place(row.feed(), row.seq(), release(held.feed(), held.post(), row.unread()));
+    if (row.dueUs() < records.nowUs() + READING_US / 50) {
+      long leftUs = held.leftUs(records.nowUs());
+      parity.onOutdated(held.feed(), row);
+      rows.rewrite(
+          row.feed(),
+          row.seq(),
+          records.nowUs() + leftUs + READING_US,
+          HeldPost.asOverdue(row.bytes()));
+    }
+    dueUs = Math.min(dueUs, row.dueUs());
+  }
+
+  /** The first expiry among those that it has let through since this was last asked. */
+  long takeDueUs() {
+    long firstUs = dueUs;
+    dueUs = NEVER;
+    return firstUs;
+  }
+}

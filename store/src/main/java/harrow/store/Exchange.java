@@ -1,0 +1,375 @@
+package harrow.store;
+
+import static harrow.protocol.station.Agenda.NEVER;
+import static harrow.protocol.station.Agenda.SECOND;
+
+import harrow.protocol.api.Bulk;
+import harrow.protocol.api.Neighbour;
+import harrow.protocol.bulk.Piece;
+import harrow.protocol.bulk.Piece.Topic;
+import harrow.store.Offer.Gathered;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps one group's records in step with all of this node's neighbours in it (X6, X7). */
+final class Exchange {
+  /**
+   * An echo waits for all that lies beyond, which in a ring, or behind a member that withholds its
+   * part, is for ever. So in a view that has lasted this long, a node passes on what it has so far.
+   */
+  private static final long ECHO_US = 10 * SECOND;
+
+  /** Such a sum can grow by one member at a time, so it is passed on only this often. */
+  private static final long PARTIAL_GAP_US = 3 * SECOND;
+
+  private record Partial(Echo.Sources sum, long untilUs) {}
+
+  private static final Bulk.View NO_VIEW = new Bulk.View(0, List.of());
+
+  private final Replicas.Context context;
+  private final Records records;
+  private final Supplier<Kept> kept;
+
+  /**
+   * The cheapest come first, so that what the site already holds does not cross its uplink. Among
+   * equals the newest do, since they are the likeliest to have something.
+   */
+  private final List<Partner> partners = new ArrayList<>();
+
+  private final Echo echo;
+  private final SecondEcho second;
+
+  /**
+   * What each is offered. A sum takes as long as the view is large, so it is kept for its terms.
+   */
+  private final Map<Partner, Echo.Sources> sums = new HashMap<>();
+
+  private List<Echo.Sources> terms = List.of();
+  private Echo.Sources alone = Echo.Sources.NONE;
+  private Bulk.View view = NO_VIEW;
+
+  private final Detours detours;
+  private final Map<Partner, Partial> partials = new HashMap<>();
+  private long partialsUs = NEVER;
+  private boolean hasHadDamage;
+  private Gathered gathered = Gathered.NOTHING;
+  private @Nullable List<Long> fingerprints;
+
+  Exchange(Replicas.Context context, Records records, Supplier<Kept> kept) {
+    this.kept = kept;
+    this.context = context;
+    this.records = records;
+    echo = new Echo(context.identity().name());
+    second = new SecondEcho(context.identity().name(), partners);
+    detours = new Detours(context, records, partners);
+  }
+
+  /** How much this membership has had from all the others. It never goes back. */
+  Gathered gathered() {
+    return gathered;
+  }
+
+  void onNeighbours(Bulk.View view, List<Neighbour> neighbours) {
+    if (view.id() != this.view.id()) {
+      partialsUs = records.nowUs() + ECHO_US;
+    }
+    this.view = view;
+    echo.onView(view);
+    second.onView(view);
+    sums.clear();
+    partials.clear();
+    if (partners.removeIf(partner -> !neighbours.contains(partner.neighbour))) {
+      // A reply that was cut short may have brought something.
+      announce();
+    }
+    for (Neighbour neighbour : neighbours) {
+      if (partners.stream().noneMatch(partner -> partner.neighbour.equals(neighbour))) {
+        partners.add(new Partner(context, records, kept.get(), neighbour));
+      }
+    }
+    partners.sort(
+        Comparator.comparing((Partner partner) -> partner.neighbour.way())
+            .thenComparingLong(partner -> -partner.neighbour.id()));
+  }
+
+  void onLeft() {
+    partners.clear();
+    view = NO_VIEW;
+    echo.onLeft();
+    second.onLeft();
+    sums.clear();
+    partials.clear();
+    detours.onLeft();
+    partialsUs = NEVER;
+    gathered = Gathered.NOTHING;
+  }
+
+  void onPiece(long neighbour, byte[] bytes) {
+    for (Partner partner : partners) {
+      if (partner.neighbour.id() == neighbour) {
+        partner.onPiece(Piece.read(bytes));
+      }
+    }
+  }
+
+  Bulk.View view() {
+    return view;
+  }
+
+  List<Partner> partners() {
+    return partners;
+  }
+
+  void announce() {
+    partners.forEach(Partner::announce);
+  }
+
+  void fetchAgain() {
+    partners.forEach(Partner::fetchAgain);
+  }
+
+  /** The disk has failed, so nothing that was gathered counts until it has been compared again. */
+  void onLoss() {
+    fetchAgain();
+    partners.forEach(Partner::forgetSources);
+    gathered = gathered == Gathered.RECORDS ? Gathered.CLOCKS : gathered;
+  }
+
+  /** A mended store has the fingerprints that it last offered, and yet has more to give. */
+  void onDamage() {
+    hasHadDamage = true;
+    onLoss();
+  }
+
+  /** How many replies this node awaits from that device. */
+  long asksTo(String device) {
+    return partners.stream()
+        .filter(each ->
+            (each.pull.isAsking() || each.filePull.isAsking())
+                && each.neighbour.name().equals(device))
+        .count();
+  }
+
+  /**
+   * Does what is due, and returns when more will be.
+   *
+   * @param failing whether the disk has failed, and has taken nothing since
+   * @param fetching whether to ask for records
+   */
+  long advance(boolean failing, boolean fetching) {
+    fingerprints = null;
+    partners.forEach(partner -> partner.pull.expire());
+    partners.forEach(partner -> partner.filePull.expire());
+    long nextUs = NEVER;
+    for (Partner partner : partners) {
+      nextUs = Math.min(nextUs, partner.answer());
+      boolean gainedFiles = partner.filePull.takeGain();
+      if (partner.pull.takeGain() || gainedFiles) {
+        others(partner).forEach(hasHadDamage ? Partner::offerAgain : Partner::announce);
+      }
+      if (fetching) {
+        partner.compare(() -> fingerprints(partner, false));
+        nextUs = Math.min(nextUs, partner.fetch(partners));
+      }
+    }
+    detours.review(kept.get(), view, failing);
+    second.hearAskers();
+    if (gathered != Gathered.RECORDS) {
+      Gathered here = gatheredHere(false);
+      boolean isTooOld =
+          here == Gathered.RECORDS && !second.isDone(echo, sourcesOf(partners.stream()));
+      gathered = higher(gathered, isTooOld ? Gathered.CLOCKS : here);
+    }
+    for (Partner partner : partners) {
+      nextUs = Math.min(nextUs, offer(partner, failing));
+    }
+    return Math.min(
+        Math.min(nextUs, detours.dueUs()), records.nowUs() < partialsUs ? partialsUs : NEVER);
+  }
+
+  private long offer(Partner partner, boolean failing) {
+    String name = partner.neighbour.name();
+    boolean bypass = detours.isBypass(name);
+    // A bypass closes a ring, in which the members would wait for each other's echoes for ever.
+    // Beside a disk that fails, though, it may be the echo's only way.
+    boolean endsEcho =
+        failing
+            || ((bypass || partner.turnsToUs())
+                && !view.branches().contains(name)
+                && !detours.isHub(name)
+                && partners.stream().noneMatch(Partner::isFailing));
+    boolean waits = !endsEcho && records.nowUs() < partialsUs;
+    Echo.Sources sum = endsEcho ? alone() : sourcesBeyond(partner, waits);
+    long nextUs = NEVER;
+    if (!endsEcho && !waits) {
+      Partial last = partials.getOrDefault(partner, new Partial(Echo.Sources.NONE, 0));
+      if (!sum.equals(last.sum) && records.nowUs() < last.untilUs) {
+        sum = last.sum;
+        nextUs = last.untilUs;
+      } else if (!sum.equals(last.sum)) {
+        partials.put(partner, new Partial(sum, records.nowUs() + PARTIAL_GAP_US));
+      }
+    }
+    SecondEcho.Round round = second.sum(endsEcho ? Stream.empty() : others(partner));
+    if (second.isNews(round, partner, sum, waits)) {
+      nextUs = Math.min(nextUs, partner.propose(round));
+    }
+    return Math.min(
+        nextUs,
+        partner.offer(
+            detours.includes(name) ? Topic.DETOUR : Topic.OFFER,
+            waits ? gatheredBeyond(partner) : Gathered.RECORDS,
+            sum,
+            failing,
+            failing ? detours.inPlaceOfThisNode(partner) : List.of(),
+            bypass,
+            () -> fingerprints(partner, failing)));
+  }
+
+  private Echo.Sources alone() {
+    if (alone.view() != view.id() || alone.members().isEmpty()) {
+      alone = echo.sum(List.of());
+    }
+    return alone;
+  }
+
+  /** A node that is known to be failing must be able to say so, even if it can read nothing. */
+  private List<Long> fingerprints(Partner partner, boolean failing) {
+    try {
+      if (fingerprints == null) {
+        fingerprints = records.fingerprints();
+      }
+      Feeds feeds = kept.get().posts().feeds;
+      return feeds.isEmpty()
+          ? fingerprints
+          : Stream.concat(
+                  fingerprints.stream(),
+                  Stream.of(Feeds.MESSAGES, Feeds.FILES)
+                      .map(range -> feeds.fingerprint(range, partner.neighbour.name())))
+              .toList();
+    } catch (StorageFailure e) {
+      if (failing) {
+        return List.of();
+      }
+      throw e;
+    }
+  }
+
+  /**
+   * Whether all has been gathered from the present neighbours, and not merely from earlier ones.
+   */
+  boolean isInStep() {
+    return gatheredHere(true) == Gathered.RECORDS && hasPulledAll();
+  }
+
+  /** Whether all that this node lacks is what lies on other members' disks that hang. */
+  boolean awaitsOnlyHungDisks() {
+    return gathered != Gathered.RECORDS
+        && gatheredHere(false) != Gathered.RECORDS
+        && gatheredHere(true) == Gathered.RECORDS;
+  }
+
+  boolean hasPulledAll() {
+    return partners.stream().allMatch(Partner::hasNoMoreToGive);
+  }
+
+  /**
+   * Whether this node has all but the files that the members within its reach held in that view, or
+   * a later one.
+   */
+  boolean hasAllSince(long viewId) {
+    return !mayBringMessages()
+        && detours.areMade()
+        && echo.covers(sourcesOf(partners.stream()), viewId, true);
+  }
+
+  boolean mayBringMessages() {
+    return partners.stream().anyMatch(Partner::mayBringMessages);
+  }
+
+  /** Whether the group's clock has followed those of other members, and of all beyond them. */
+  boolean hasOthersClocks() {
+    return hasCompany() && leastOf(partners.stream()) != Gathered.NOTHING;
+  }
+
+  /** Nobody makes an offer in a group whose members have stored nothing. */
+  boolean hasOffers() {
+    return partners.stream().anyMatch(Partner::hasOffered);
+  }
+
+  boolean isHung(String member) {
+    return echo.showsHung(sourcesOf(partners.stream()), member);
+  }
+
+  boolean isMember() {
+    return !view.equals(NO_VIEW);
+  }
+
+  boolean hasCompany() {
+    return !partners.isEmpty();
+  }
+
+  /** What this node has by the echo. No wait stands in for a member's word. */
+  private Gathered gatheredHere(boolean orHung) {
+    Gathered least = leastOf(partners.stream());
+    return least != Gathered.RECORDS || echo.covers(sourcesOf(partners.stream()), 0, orHung)
+        ? least
+        : Gathered.CLOCKS;
+  }
+
+  private List<Echo.Sources> sourcesOf(Stream<Partner> some) {
+    return some.map(each ->
+            each.isHung() && each.sources().view() != view.id()
+                ? echo.ofHung(each.neighbour.name())
+                : each.sources())
+        .toList();
+  }
+
+  /** The group's clock is had once for all, but each view may bring members with other records. */
+  private Gathered gatheredBeyond(Partner receiver) {
+    return higher(
+        leastOf(others(receiver)), gathered == Gathered.RECORDS ? Gathered.CLOCKS : gathered);
+  }
+
+  /** One that no longer {@code waits} leaves out whatever is not of the present view. */
+  private Echo.Sources sourcesBeyond(Partner receiver, boolean waits) {
+    Predicate<Echo.Sources> wanted = part -> waits || part.view() == view.id();
+    List<Echo.Sources> latest =
+        sourcesOf(partners.stream()).stream()
+            .map(part -> wanted.test(part) ? part : Echo.Sources.NONE)
+            .toList();
+    if (!latest.equals(terms)) {
+      terms = latest;
+      sums.clear();
+    }
+    List<Echo.Sources> parts = sourcesOf(others(receiver)).stream().filter(wanted).toList();
+    return parts.stream().allMatch(echo::counts)
+        ? sums.computeIfAbsent(receiver, _ -> echo.sum(parts))
+        : Echo.Sources.NONE;
+  }
+
+  private static Gathered higher(Gathered one, Gathered other) {
+    return one.compareTo(other) > 0 ? one : other;
+  }
+
+  private Gathered leastOf(Stream<Partner> sources) {
+    boolean knowsAll = isMember() && detours.areMade();
+    return knowsAll
+        ? sources
+            .map(each -> each.gathered(echo))
+            .min(Comparator.naturalOrder())
+            .orElse(Gathered.RECORDS)
+        : Gathered.NOTHING;
+  }
+
+  private Stream<Partner> others(Partner partner) {
+    return partners.stream().filter(other -> !other.equals(partner));
+  }
+}

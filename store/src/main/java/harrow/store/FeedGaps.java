@@ -1,0 +1,84 @@
+package harrow.store;
+
+import harrow.protocol.wire.Reader;
+import harrow.protocol.wire.Writer;
+import harrow.store.kept.Lineage;
+import harrow.store.kept.Spans;
+import java.util.EnumMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What {@link KeptGaps} has found of one feed. It is saved with that feed. */
+final class FeedGaps {
+  /** The arrivals of the first and the last gap with one reason. */
+  record Raised(long first, long last) {}
+
+  /** Expiries are in {@link Feed#lostArrival}, since a message that is held expires too. */
+  final Map<GapReason, Raised> raised = new EnumMap<>(GapReason.class);
+
+  /** The messages that expired before they came here. */
+  Spans expired = new Spans();
+
+  /** Later messages have been told without those that are lacking up to this number. */
+  long passedSeq;
+
+  /** Up to this number, what is lacking has had its gap. */
+  long judgedSeq;
+
+  /** The last predecessor of one of its messages that was given up while its feed was unknown. */
+  Lineage.@Nullable Ref unknown;
+
+  /** The feed's {@linkplain Feeds#lastGone last loss}, and a time by which that had happened. */
+  long goneSeq;
+
+  long goneUs;
+
+  void raise(GapReason reason, long arrival) {
+    raised.merge(
+        reason,
+        new Raised(arrival, arrival),
+        (was, _) -> new Raised(Math.min(was.first, arrival), Math.max(was.last, arrival)));
+  }
+
+  @SuppressWarnings("EnumOrdinal")
+  void write(Writer out, long epochUs) {
+    out.number(raised.size());
+    raised.forEach((reason, at) -> out.number(reason.ordinal()).number(at.first).number(at.last));
+    expired.write(out);
+    out.number(passedSeq).number(judgedSeq).number(goneSeq).id(goneUs + epochUs);
+    out.flag(unknown != null);
+    if (unknown != null) {
+      unknown.write(out);
+    }
+  }
+
+  void read(Reader in, long epochUs) {
+    for (long left = in.number(); left > 0; left--) {
+      raised.put(in.oneOf(GapReason.values()), new Raised(in.number(), in.number()));
+    }
+    expired = Spans.readAll(in);
+    passedSeq = in.number();
+    judgedSeq = in.number();
+    goneSeq = in.number();
+    goneUs = in.id() - epochUs;
+    unknown = in.flag() ? Lineage.Ref.read(in) : null;
+  }
+
+  /** The store's format 3 had one kind of gap, so the reasons are found again as far as can be. */
+  void readFormat3(Feed feed) {
+    if (feed.lostUnreadArrival == 0) {
+      return;
+    }
+    if (feed.extent.ownFromSeq == 0) {
+      raise(GapReason.MAY_HAVE_BELONGED, feed.lostUnreadArrival);
+      feed.extent.ownFromSeq = feed.had.isEmpty() ? 1 : feed.had.nextPresent(0);
+      if (feed.expiredSeq == 0) {
+        feed.lostArrival = 0;
+        feed.lostUnreadArrival = 0;
+      }
+    }
+    expired.add(feed.extent.ownFromSeq, feed.mournedSeq);
+    expired.removeAll(feed.had);
+    judgedSeq = feed.mournedSeq;
+  }
+}

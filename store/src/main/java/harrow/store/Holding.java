@@ -1,0 +1,53 @@
+package harrow.store;
+
+import harrow.protocol.wire.Reader;
+import harrow.protocol.wire.Writer;
+import harrow.store.kept.Digest;
+import harrow.store.kept.Spans;
+
+/**
+ * What an asker says of one feed (H4).
+ *
+ * @param unwanted the numbers that it has had, and any that it leaves to its other asks
+ * @param dormant whether it wants to hear of the feed even if it lacks nothing
+ */
+record Holding(Digest feed, Spans unwanted, long expiredSeq, boolean dormant) {
+  /** Two more ranges leave out what lies before and after a window. */
+  private static final int WINDOW_RANGES = Spans.MAX_SPANS - 2;
+
+  /** Whether it takes more than one ask to say what this node has had of the feed. */
+  static boolean needsWindows(Feed feed) {
+    return feed.had.ranges() > WINDOW_RANGES;
+  }
+
+  /** Asks for as many of the numbers from that one on as one ask can describe. */
+  static Holding of(Feed feed, long fromSeq, long nowUs) {
+    Spans unwanted = feed.had.upFrom(fromSeq, WINDOW_RANGES);
+    if (!unwanted.isEmpty() && unwanted.last() < feed.had.last()) {
+      unwanted.add(unwanted.last(), Spans.MAX_SEQ);
+    }
+    unwanted.add(1, fromSeq - 1);
+    return new Holding(
+        feed.id,
+        unwanted,
+        feed.expiredSeq,
+        feed.isDormant(nowUs) || feed.mayBeStale || feed.awaitsWord());
+  }
+
+  /** Where the next window begins, or 0 if this is the last. */
+  long nextSeq() {
+    return unwanted.ranges() >= WINDOW_RANGES && unwanted.last() == Spans.MAX_SEQ
+        ? unwanted.highest(1).nextPresent(0)
+        : 0;
+  }
+
+  void write(Writer out) {
+    feed.write(out);
+    unwanted.write(out);
+    out.number(expiredSeq).flag(dormant);
+  }
+
+  static Holding read(Reader in) {
+    return new Holding(Digest.read(in), Spans.read(in), in.upTo(Spans.MAX_SEQ), in.flag());
+  }
+}

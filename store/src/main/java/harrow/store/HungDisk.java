@@ -1,0 +1,92 @@
+package harrow.store;
+
+import static harrow.protocol.station.Agenda.NEVER;
+import static harrow.protocol.station.Agenda.SECOND;
+
+import harrow.protocol.api.Bulk;
+import harrow.protocol.api.Neighbour;
+import harrow.protocol.bulk.Piece;
+import harrow.protocol.wire.MalformedException;
+import harrow.protocol.wire.Reader;
+import harrow.protocol.wire.Writer;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Tells a group's neighbours to exchange around this node while its disk hangs (X7), and whoever
+ * asks for its listing that there is none (H6). It runs on the driving thread, since the store's
+ * own can then say nothing.
+ */
+public final class HungDisk {
+  private static final long REPEAT_US = 10 * SECOND;
+
+  /** A neighbour believes it for this long, or until the store itself speaks again. */
+  static final long LEASE_US = 3 * REPEAT_US;
+
+  private final String group;
+  private final Replicas.Outputs outputs;
+  private List<Neighbour> neighbours = List.of();
+  private Bulk.View view = new Bulk.View(0, List.of());
+  private long dueUs;
+
+  public HungDisk(String group, Replicas.Outputs outputs) {
+    this.group = group;
+    this.outputs = outputs;
+  }
+
+  public void onView(Bulk.View latest) {
+    view = latest;
+  }
+
+  public void onNeighbours(List<Neighbour> latest) {
+    neighbours = latest;
+    dueUs = 0;
+  }
+
+  /** Answers the piece if it asks this device for its listing. It takes any bytes at all. */
+  public void declineListing(String self, long neighbour, byte[] piece) {
+    if (!Piece.isOf(Piece.Topic.POLL, piece)) {
+      return;
+    }
+    try {
+      PollMessage poll = PollMessage.read(new Reader(Piece.read(piece).bytes()));
+      if (poll.view() == view.id()
+          && poll.asks(self, view.members())
+          && poll.question() instanceof Listing.Question question
+          && !question.isOfAge()) {
+        byte[] answer = new Writer(Long.BYTES).id(poll.id()).toBytes();
+        outputs.send(
+            group, neighbour, Piece.Topic.ANSWER.code(), Piece.cut(Piece.Topic.ANSWER, 0, answer));
+        // An earlier build takes any answer for the end of the hang.
+        dueUs = 0;
+      }
+    } catch (MalformedException _) {
+      // The store counts it, once it has its turn.
+    }
+  }
+
+  /** Whether it is an answer without a listing, which is no sign of a disk that works. */
+  static boolean mayHaveSent(Piece piece) {
+    return piece.topic() == Piece.Topic.ANSWER && piece.bytes().length == Long.BYTES;
+  }
+
+  /** Returns when to look again. */
+  public long advance(long nowUs, boolean hangs) {
+    if (!hangs || neighbours.isEmpty()) {
+      dueUs = 0;
+      return NEVER;
+    }
+    if (nowUs >= dueUs) {
+      dueUs = nowUs + REPEAT_US;
+      List<Neighbour> hubs =
+          neighbours.stream()
+              .sorted(Comparator.comparing(Neighbour::way).thenComparingLong(Neighbour::id))
+              .limit(Offer.MAX_DETOURS)
+              .toList();
+      byte[] message = new Writer(64).list(hubs, (hub, to) -> to.text(hub.name())).toBytes();
+      List<byte[]> pieces = Piece.cut(Piece.Topic.HUNG, 0, message);
+      neighbours.forEach(each -> outputs.send(group, each.id(), Piece.Topic.HUNG.code(), pieces));
+    }
+    return dueUs;
+  }
+}

@@ -1,0 +1,318 @@
+package harrow.store;
+
+import static harrow.protocol.station.Agenda.SECOND;
+
+import harrow.protocol.api.Belonging;
+import harrow.protocol.api.Bulk;
+import harrow.store.kept.Digest;
+import harrow.store.kept.Receipt;
+import java.util.List;
+import java.util.Objects;
+import java.util.SequencedCollection;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The kept messages of one {@link Replica}. Any call may throw {@link StorageFailure}. */
+public final class Kept {
+
+  /**
+   * What the node's own thread needs to know without asking.
+   *
+   * @param hasUnread whether some consumer may be owed something
+   * @param soleHolder whether some message of this node's own may be on no other disk
+   */
+  public record Summary(long messages, long bytes, boolean hasUnread, boolean soleHolder) {
+    public static final Summary NONE = new Summary(0, 0, false, false);
+  }
+
+  /** All that mirrors the disk, and so is thrown away when a transaction fails. */
+  private record Loaded(Posts posts, PostWriter writer, Receipts receipts, Tokens tokens) {}
+
+  final ReceiptPolls polls;
+  final Reach reach;
+  final Outsiders outsiders;
+  final Recovery recovery;
+  final Bypass bypass = new Bypass();
+  private final LiveIntake live;
+  private final Replicas.Context context;
+  private final Records records;
+  private final Exchange exchange;
+
+  private Belonging belonging = Belonging.UNKNOWN;
+  private @Nullable Loaded loaded;
+
+  private boolean changed;
+  private boolean owesReview;
+
+  private boolean isEverybodyHere;
+
+  Kept(Replicas.Context context, Records records, Exchange exchange) {
+    this.context = context;
+    this.records = records;
+    this.exchange = exchange;
+    polls = new ReceiptPolls(context.identity(), records, exchange, new PollClient());
+    outsiders = new Outsiders(context, records, this);
+    live = new LiveIntake(this, records, exchange);
+    recovery = new Recovery(this, exchange);
+    reach = new Reach(records, exchange, outsiders, polls, () -> belonging);
+  }
+
+  private final class PollClient implements ReceiptPolls.Client {
+    @Override
+    public void onReceipt(Digest feed, long askedSeq, Receipt receipt) {
+      receipts().onReceipt(feed, askedSeq, receipt);
+      posts().farHolders.onReceipt(feed, receipt);
+    }
+
+    @Override
+    public void onListing(Digest id, Listing.Question asked, @Nullable Listing listing) {
+      if (posts().feeds.find(id) instanceof Feed feed) {
+        posts().order.onListing(feed.author.name(), asked, listing);
+      }
+    }
+
+    @Override
+    public long ageMsOf(Digest id, long seq) {
+      return posts().feeds.find(id) instanceof Feed feed && feed.extent.lastSeq >= Math.max(1, seq)
+          ? feed.extent.ageMs(posts().records.nowUs())
+          : 0;
+    }
+
+    @Override
+    public void onAge(Digest id, long seq, long ageMs) {
+      if (posts().feeds.find(id) instanceof Feed feed) {
+        posts().omissions.onAge(feed, seq, ageMs);
+      }
+    }
+
+    @Override
+    public @Nullable Listing answer(Listing.Question question) {
+      try {
+        return recovery.answer(question);
+      } catch (StorageFailure _) {
+        // The asker must hear of it, and a failed transaction would say nothing.
+        return null;
+      }
+    }
+  }
+
+  private Loaded loaded() {
+    if (loaded == null) {
+      Posts posts = new Posts(context, records, reach, () -> belonging);
+      live.onLoaded(posts.feeds);
+      loaded =
+          new Loaded(
+              posts,
+              new PostWriter(context, posts, recovery::footing),
+              new Receipts(context.identity().name(), posts, exchange, polls),
+              new Tokens(records, context.limits()));
+      changed |= !posts.feeds.isEmpty();
+    }
+    return loaded;
+  }
+
+  Posts posts() {
+    return loaded().posts;
+  }
+
+  /** See {@link Caches}. */
+  Stream<SequencedCollection<?>> caches() {
+    return Stream.of(
+        live.recent.deliveries,
+        polls.cache(),
+        loaded == null ? List.of() : loaded.posts.feeds.entitlement.cache());
+  }
+
+  public int feedsInMemory() {
+    return loaded == null ? 0 : loaded.posts.feeds.inMemory();
+  }
+
+  /** See {@link FeedPager}. It pages out the feeds of files, or else those of messages. */
+  void pageOut(boolean files) {
+    if (loaded != null) {
+      loaded.posts.feeds.pageOut(files, context.storage().hasRoom());
+      loaded.receipts.onPagedOut();
+    }
+  }
+
+  void forgetUnheldFeeds() {
+    if (loaded != null) {
+      loaded.posts.feeds.forgetUnheld();
+    }
+  }
+
+  public LiveIntake live() {
+    return live;
+  }
+
+  Belonging belonging() {
+    return belonging;
+  }
+
+  public PostWriter writer() {
+    return loaded().writer;
+  }
+
+  public Tokens tokens() {
+    return loaded().tokens;
+  }
+
+  public PostReader reader() {
+    return new PostReader(posts());
+  }
+
+  public Receipts receipts() {
+    return loaded().receipts;
+  }
+
+  public void onBelonging(Belonging latest) {
+    boolean differs = !latest.generations().equals(belonging.generations());
+    boolean othersLeft = !latest.left().equals(belonging.left());
+    belonging = latest;
+    latest.present().values().stream()
+        .map(Belonging.Present::credential)
+        .filter(Objects::nonNull)
+        .forEach(records.successors::learn);
+    isEverybodyHere = latest.present().keySet().containsAll(latest.generations().keySet());
+    if (othersLeft) {
+      onHoldersLost();
+    }
+    bypass.forget();
+    if (differs && loaded != null && !loaded.posts.feeds.isEmpty()) {
+      changed = true;
+      exchange.announce();
+    }
+  }
+
+  /** What that device has signed for does not count as on another disk until it signs again. */
+  public void onRestarted(String device) {
+    posts()
+        .feeds
+        .allOf(context.identity().name())
+        .forEach(feed -> {
+          feed.doubted.add(device);
+          feed.mayLackHolders = true;
+        });
+    owesReview = true;
+  }
+
+  /** Whether any other device is known to belong. */
+  boolean hasFellows() {
+    return belonging.generations().keySet().stream()
+        .anyMatch(name -> !name.equals(context.identity().name()));
+  }
+
+  /** Some devices have left, or have been revoked. */
+  void onHoldersLost() {
+    bypass.forget();
+    owesReview = true;
+  }
+
+  /** See {@link Bulk.Listener#onOutsiders}. */
+  public void onOutsiders(boolean isMember, List<Bulk.Outsider> latest) {
+    outsiders.onOutsiders(isMember, latest);
+  }
+
+  void onView() {
+    live.recent.reach(RecentlyLive.Place.NONE);
+    reach.onView();
+  }
+
+  void onNeighbours() {
+    reach.onNeighbours();
+    if (loaded != null) {
+      loaded.receipts.onNeighbours();
+    }
+  }
+
+  /**
+   * The fingerprint of any range, of records or of feeds, as it is compared with that neighbour.
+   */
+  long fingerprint(Range range, String neighbour) {
+    return Feeds.covers(range)
+        ? posts().feeds.fingerprint(range, neighbour)
+        : records.shelf.fingerprint(range);
+  }
+
+  /** Does what is due, and returns when more will be. */
+  long advance() {
+    long nowUs = records.nowUs();
+    Posts posts = posts();
+
+    if (owesReview) {
+      owesReview = false;
+      receipts().reviewHolders();
+      posts.gaps.onRevocation();
+      changed |= !posts.feeds.isEmpty();
+    }
+    if (posts.takeDamage()) {
+      exchange.onDamage();
+      return nowUs;
+    }
+    if (reach.takeRefetch()) {
+      outsiders.fetchAgain();
+
+      exchange.fetchAgain();
+      return nowUs;
+    }
+    if (isEverybodyHere && exchange.isMember()) {
+      // A wall clock may have been set right, and now there is no other side to leap ahead of (X2).
+      records.clock.follow(context.storage().wallUs() - SECOND);
+    }
+
+    long nextUs = Math.min(reach.dueUs(), polls.advance(posts.feeds));
+    nextUs = Math.min(nextUs, Math.min(outsiders.advance(), tokens().advance()));
+    recovery.advance();
+    if (posts.feeds.isEmpty()) {
+      return nextUs;
+    }
+    if (!records.revocations.areNoted() && context.storage().hasRoom()) {
+      records.revocations.note();
+    }
+    nextUs = Math.min(nextUs, Math.min(posts.advance(), receipts().advance()));
+    if (posts.takeNews()) {
+      exchange.announce();
+      return nowUs;
+    }
+    return nextUs;
+  }
+
+  /** Writes what is only in memory so far. It runs before every commit. */
+  void save() {
+    if (loaded != null) {
+      live.beforeCommit();
+      loaded.posts.proofs.save();
+      loaded.posts.parity.save();
+      loaded.posts.order.overtaken.save();
+      changed |= loaded.posts.feeds.save();
+      changed |= loaded.posts.arrivals.save();
+      changed |= loaded.receipts.save();
+    }
+  }
+
+  void onCommit() {
+    live.onCommit(loaded == null ? List.of() : loaded.writer.takeSent());
+    if (changed
+        && loaded instanceof Loaded(Posts posts, PostWriter _, Receipts receipts, Tokens _)) {
+      changed = false;
+      Arrivals arrivals = posts.arrivals;
+      context
+          .outputs()
+          .kept(
+              records.group,
+              new Summary(
+                  posts.feeds.messages(),
+                  posts.feeds.bytes(),
+                  arrivals.lastUnread() > arrivals.read() || posts.order.isWaiting(),
+                  receipts.isSoleHolder()));
+    }
+  }
+
+  void onRollback() {
+    outsiders.fetchAgain();
+    loaded = null;
+
+    bypass.forget();
+    live.onRollback();
+  }
+}

@@ -1,0 +1,199 @@
+package harrow.store;
+
+import static harrow.store.GapReason.DAMAGED;
+import static harrow.store.GapReason.EXPIRED;
+import static harrow.store.GapReason.OUT_OF_REACH;
+import static harrow.store.GapReason.PENDING;
+import static harrow.store.GapReason.REVOKED;
+
+import harrow.store.kept.Lineage;
+import harrow.store.kept.Post;
+import harrow.store.kept.Spans;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Raises a gap for every kept message that this device is owed and that its readers go without,
+ * with a reason that is known to be true (H12).
+ */
+final class KeptGaps {
+  private final Posts posts;
+  private final Reach reach;
+
+  /** The feeds that may be owed a gap once the members have given all, and since which view. */
+  private final Map<Feed, Long> open = new LinkedHashMap<>();
+
+  KeptGaps(Posts posts, Reach reach) {
+    this.posts = posts;
+    this.reach = reach;
+    for (Feed feed : posts.feeds.ofMessages()) {
+      if (feed.expiredSeq > feed.mournedSeq
+          || feed.gaps.passedSeq > feed.gaps.judgedSeq
+          || !newlyExpired(feed).isEmpty()) {
+        onNews(feed);
+      }
+    }
+    onRevocation();
+  }
+
+  /** What is lacking of a revoked author will not come any more. */
+  void onRevocation() {
+    for (Feed feed : posts.feeds.ofMessages()) {
+      if (posts.feeds.isVoid(feed)
+          && !isRevokedInstead(feed)
+          && !lacking(feed, 1, feed.extent.lastSeq).isEmpty()) {
+        onNews(feed);
+      }
+    }
+  }
+
+  /** Some of that feed's messages can no longer be given. */
+  void onNews(Feed feed) {
+    open.put(feed, reach.view());
+  }
+
+  /**
+   * That message is about to be told without its predecessor.
+   *
+   * @param isOutOfReach false if its author has said that it has none for this node before it
+   */
+  void beforeSkip(Feed feed, Post post, boolean isOutOfReach) {
+    pass(feed, post.seq() - 1);
+    if (isOutOfReach
+        && post.lineage() != null
+        && post.lineage().previous() instanceof Lineage.Ref ref) {
+      if (posts.feeds.find(ref.of(feed.author.name())) instanceof Feed its) {
+        pass(its, ref.seq());
+      } else {
+        feed.gaps.unknown = ref;
+        raise(feed, OUT_OF_REACH);
+      }
+    }
+    for (Feed each : posts.feeds.of(feed.author.name())) {
+      if (isOutOfReach) {
+        pass(each, each.extent.lastSeq);
+      }
+      if (open.containsKey(each)) {
+        // What a present author no longer has was mostly replaced, which its word has yet to say.
+        judge(each, isOutOfReach || !each.replaced.canBeAny());
+      }
+    }
+  }
+
+  private void pass(Feed feed, long seq) {
+    if (seq > feed.gaps.passedSeq && !lacking(feed, feed.gaps.passedSeq + 1, seq).isEmpty()) {
+      feed.gaps.passedSeq = seq;
+      posts.feeds.touch(feed);
+      onNews(feed);
+    }
+  }
+
+  /** A reader that has yet to pass that arrival will find nothing there. */
+  void onDamaged(Feed feed, long arrival) {
+    if (arrival > 0) {
+      feed.gaps.raise(DAMAGED, arrival);
+    }
+  }
+
+  void advance() {
+    for (Feed feed : List.copyOf(open.keySet())) {
+      String author = feed.author.name();
+      if (!posts.order.isWaiting(author) && reach.hasAllOf(author, open.getOrDefault(feed, 0L))) {
+        judge(feed, true);
+      }
+    }
+  }
+
+  private void judge(Feed feed, boolean isFinal) {
+    if (!feed.equals(posts.feeds.find(feed.key()))) {
+      open.remove(feed);
+      return;
+    }
+    FeedGaps gaps = feed.gaps;
+    Spans expired = newlyExpired(feed);
+    if (!expired.isEmpty()) {
+      gaps.expired.addAll(expired);
+      gaps.expired = gaps.expired.highest(Spans.MAX_SPANS);
+      feed.onLost(posts.arrivals.next(true), true);
+      posts.feeds.touch(feed);
+    }
+    if (isFinal) {
+      open.remove(feed);
+      boolean isVoid = posts.feeds.isVoid(feed);
+      gaps.passedSeq = Math.max(gaps.passedSeq, feed.mayHideExpiries() ? feed.expiredSeq : 0);
+      gaps.passedSeq = Math.max(gaps.passedSeq, isVoid ? feed.extent.lastSeq : 0);
+      boolean isNewlyVoid = isVoid && !gaps.raised.containsKey(REVOKED);
+      if (!lacking(feed, isNewlyVoid ? 1 : gaps.judgedSeq + 1, gaps.passedSeq).isEmpty()) {
+        raise(feed, isVoid ? REVOKED : OUT_OF_REACH);
+      }
+      gaps.judgedSeq = gaps.passedSeq;
+      feed.mournedSeq = feed.expiredSeq;
+      posts.feeds.touch(feed);
+    }
+  }
+
+  void raise(Feed feed, GapReason reason) {
+    feed.gaps.raise(reason, posts.arrivals.next(true));
+    posts.feeds.touch(feed);
+  }
+
+  private Spans newlyExpired(Feed feed) {
+    Spans numbers = lacking(feed, 1, feed.gone.last());
+    Spans unproved = numbers.copy();
+    unproved.removeAll(feed.gone);
+    numbers.removeAll(unproved);
+    return numbers;
+  }
+
+  /** The same as {@link Feed#lacking}, if this device is owed them. */
+  Spans lacking(Feed feed, long fromSeq, long toSeq) {
+    Spans numbers = feed.lacking(fromSeq, toSeq);
+    return numbers.isEmpty() || posts.mayHold(feed) ? numbers : new Spans();
+  }
+
+  /** Whether a reader that has had those of a feed still goes without some for that reason. */
+  boolean stillHolds(Feed feed, GapReason reason, Spans had) {
+    long lastSeq = reason == DAMAGED ? feed.extent.lastSeq : feed.gaps.passedSeq;
+    Spans numbers = lacking(feed, 1, lastSeq);
+    numbers.removeAll(had);
+    return switch (reason) {
+      case MAY_HAVE_BELONGED -> feed.had.firstAbsent(1) <= Math.max(1, feed.extent.judgedSeq);
+      case OUT_OF_REACH -> (!numbers.isEmpty() && !isRevokedInstead(feed)) || lacksUnknown(feed);
+      case EXPIRED, REVOKED, DAMAGED, PENDING -> !numbers.isEmpty();
+    };
+  }
+
+  private static boolean isRevokedInstead(Feed feed) {
+    return feed.gaps.raised.containsKey(REVOKED);
+  }
+
+  private boolean lacksUnknown(Feed feed) {
+    return feed.gaps.unknown instanceof Lineage.Ref ref
+        && !(posts.feeds.find(ref.of(feed.author.name())) instanceof Feed its
+            && lacking(its, ref.seq(), ref.seq()).isEmpty());
+  }
+
+  /** Why this node lacks some of a feed at present, whether or not that has had a gap. */
+  Set<GapReason> reasonsNow(Feed feed) {
+    Set<GapReason> reasons = EnumSet.noneOf(GapReason.class);
+    Spans none = new Spans();
+    feed.gaps.raised.keySet().stream()
+        .filter(reason -> stillHolds(feed, reason, none))
+        .forEach(reasons::add);
+    Spans rest =
+        lacking(feed, feed.gaps.judgedSeq + 1, Math.max(feed.extent.lastSeq, feed.gaps.passedSeq));
+    rest.removeAll(feed.gone);
+    if (!rest.isEmpty() && !reasons.contains(DAMAGED)) {
+      reasons.add(posts.feeds.isVoid(feed) ? REVOKED : PENDING);
+    }
+    Spans expired = feed.gaps.expired.copy();
+    expired.removeAll(feed.had);
+    if (!expired.isEmpty() || !newlyExpired(feed).isEmpty()) {
+      reasons.add(EXPIRED);
+    }
+    return reasons;
+  }
+}

@@ -1,0 +1,450 @@
+package harrow.store;
+
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.NEVER;
+import static harrow.protocol.station.Agenda.SECOND;
+
+import harrow.protocol.api.Bulk;
+import harrow.protocol.api.Neighbour;
+import harrow.protocol.bulk.Piece;
+import harrow.protocol.bulk.Piece.Topic;
+import harrow.protocol.station.Contact;
+import harrow.protocol.wire.Reader;
+import harrow.protocol.wire.Writer;
+import harrow.store.Offer.Gathered;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The exchange with one neighbour: the offers in both directions, its asks, and our {@link Pull}.
+ */
+final class Partner {
+  /** Changes are gathered for this long, so that a stream of them costs few comparisons. */
+  private static final long NEAR_GAP_US = 50 * MS;
+
+  private static final long QUICK_GAP_US = 250 * MS;
+  private static final long SLOW_GAP_US = SECOND;
+
+  private static final long LAST_REPEAT_US = 60 * SECOND;
+
+  /** A greater leap of the group's clock is passed on at once, before a split can hide it. */
+  private static final long CLOCK_JUMP_US = SECOND;
+
+  final Neighbour neighbour;
+  final Pull pull;
+  final Pull filePull;
+  final SecondEcho.Edge second = new SecondEcho.Edge();
+  private final Kept kept;
+
+  private final Replicas.Context context;
+  private final Records records;
+  private final long session;
+
+  private @Nullable Offer sent;
+  private Topic sentTopic = Topic.OFFER;
+  private long sentSerial;
+  private long sentLeadUs;
+  private long nextOfferUs;
+  private long nextRoundUs;
+  private long repeatUs = NEVER;
+  private long repeatGapUs;
+  private boolean mayLackRecords;
+  private boolean owesOffer;
+  private boolean owesRound;
+
+  private @Nullable Offer heard;
+  private long heardSerial;
+  private long theirSession;
+  private boolean owesComparison;
+  private boolean owesFileComparison;
+  private boolean owesMessageComparison;
+
+  /** Its neighbours, while it says that its disk hangs. */
+  private List<String> hungAmong = List.of();
+
+  private long hungUntilUs;
+
+  /** The offer that the running pull began with. */
+  private @Nullable Offer pulling;
+
+  private SecondEcho.Round pullingRound = SecondEcho.Round.NONE;
+
+  /** Whether a pull has ended since this node last lost or missed records. */
+  private boolean hasBeenPulled;
+
+  private Gathered gathered = Gathered.NOTHING;
+  private Echo.Sources sources = Echo.Sources.NONE;
+
+  private final Responder responder = new Responder();
+  private final Responder fileResponder = new Responder();
+
+  Partner(Replicas.Context context, Records records, Kept kept, Neighbour neighbour) {
+    this.kept = kept;
+    this.context = context;
+    this.records = records;
+    this.neighbour = neighbour;
+    pull = new Pull(records, kept, neighbour.name());
+    filePull = new Pull(records, kept, neighbour.name());
+    session = context.serials().getAsLong();
+  }
+
+  /** How much this node has from that neighbour and all beyond it, as of a view that counts. */
+  Gathered gathered(Echo echo) {
+    if (isHung()) {
+      return Gathered.RECORDS;
+    }
+    return gathered == Gathered.RECORDS && !echo.counts(sources) ? Gathered.CLOCKS : gathered;
+  }
+
+  /** Whose records this node has had through that neighbour. */
+  Echo.Sources sources() {
+    return sources;
+  }
+
+  /**
+   * Whether all of some offer has come, or it has stopped answering. Later offers do not count,
+   * since a busy neighbour makes the next before the last has been fetched.
+   */
+  boolean hasNoMoreToGive() {
+    return hasBeenPulled || pull.isDone() || pull.hasFailed() || isHung();
+  }
+
+  /** Whether it has said that it has all that its view holds, and has given that (H10). */
+  boolean hasGivenAll() {
+    return isSpent() && pulling != null && pulling.gathered() == Gathered.RECORDS;
+  }
+
+  /** Whether it has given all that it holds itself. */
+  boolean isSpent() {
+    return !mayBringMessages() && !pull.wasUnsettled;
+  }
+
+  /** That of one kind in the last offer for which a pull has begun. */
+  long pulledFingerprint(int kind) {
+    return pulling == null ? 0 : fingerprint(pulling.fingerprints(), kind);
+  }
+
+  boolean hasOffered() {
+    return heard != null;
+  }
+
+  boolean isFailing() {
+    return isHung() || (heard != null && heard.failing());
+  }
+
+  boolean isHung() {
+    return records.nowUs() < hungUntilUs;
+  }
+
+  boolean turnsToUs() {
+    return heard != null && heard.bypass();
+  }
+
+  /** Whether it has offered kept messages that have yet to come, or has yet to offer at all. */
+  boolean mayBringMessages() {
+    return !isHung()
+        && (!hasBeenPulled
+            || pull.lacksPartOf(Feeds.MESSAGES)
+            || (owesComparison && pull.isDone()));
+  }
+
+  boolean mayHaveUnknownFeeds() {
+    return mayBringMessages()
+        && (heard == null || fingerprint(heard.fingerprints(), Feeds.MESSAGES_KIND) != 0);
+  }
+
+  List<String> detours() {
+    if (isHung()) {
+      return hungAmong;
+    }
+    return heard == null ? List.of() : heard.detours();
+  }
+
+  /** This node may have gained records that the neighbour did not get live. */
+  void announce() {
+    mayLackRecords = true;
+  }
+
+  void offerAgain() {
+    mayLackRecords = true;
+    owesOffer = true;
+  }
+
+  /** This node has lost or missed records, and the last offer may be too old to show that. */
+  void fetchAgain() {
+    hasBeenPulled = false;
+    filePull.abandon();
+    pull.abandon();
+    if (heard != null && !heard.fingerprints().isEmpty()) {
+      Arrays.stream(RecordKind.values()).map(RecordKind::range).forEach(pull::add);
+      pull.add(Feeds.MESSAGES);
+      filePull.add(Feeds.FILES);
+    }
+  }
+
+  /** What it gave may not be on the disk. It counts again once the next pull has ended. */
+  void forgetSources() {
+    sources = Echo.Sources.NONE;
+    second.pulled = SecondEcho.Round.NONE;
+  }
+
+  void onPiece(Piece piece) {
+    hungUntilUs = HungDisk.mayHaveSent(piece) ? hungUntilUs : 0;
+    switch (piece.topic()) {
+      case HUNG -> {
+        hungAmong = new Reader(piece.bytes()).list(Offer.MAX_DETOURS, Contact::readName);
+        hungUntilUs = records.nowUs() + HungDisk.LEASE_US;
+      }
+      case PARTED, TUNNEL, CLOCK -> {}
+      case RECEIPT -> onReceipt(piece.serial(), new Reader(piece.bytes()));
+      case OFFER, DETOUR, OWED -> onOffer(piece.serial(), Offer.read(new Reader(piece.bytes())));
+      case POLL -> kept.polls.onPoll(this, new Reader(piece.bytes()));
+      case ANSWER -> kept.polls.onAnswer(piece.bytes());
+      case FILE_ASK -> fileResponder.onAsk(piece);
+      case FILE_REPLY -> filePull.onReply(piece);
+      case ASK -> responder.onAsk(piece);
+      case REPLY -> pull.onReply(piece);
+    }
+  }
+
+  private void onReceipt(long serial, Reader in) {
+    if (isOfPresentSession(in.number()) && serial == sentSerial) {
+      repeatUs = NEVER;
+      second.isDeaf |= sent != null && sent.hasSecond() && in.remaining() == 0;
+    }
+  }
+
+  /** A later session has forgotten all that an earlier one was told or asked. */
+  private boolean isOfPresentSession(long theirs) {
+    if (theirs > theirSession && theirSession != 0) {
+      sent = null;
+      abandonPull();
+      second.sent = SecondEcho.Round.NONE;
+      second.heard = SecondEcho.Round.NONE;
+    }
+    theirSession = Math.max(theirSession, theirs);
+    return theirs == theirSession;
+  }
+
+  private void abandonPull() {
+    pulling = null;
+    hasBeenPulled = false;
+    filePull.abandon();
+    pull.abandon();
+  }
+
+  private void onOffer(long serial, Offer offer) {
+    if (serial < heardSerial || !isOfPresentSession(offer.session())) {
+      return;
+    }
+    Writer receipt = new Writer(8).number(session);
+    send(Topic.RECEIPT, serial, (offer.hasSecond() ? receipt.flag(true) : receipt).toBytes());
+    if (serial == heardSerial) {
+      return;
+    }
+    if (offer.fingerprints().isEmpty()) {
+      abandonPull();
+    }
+    heard = offer;
+    second.heard = offer.hasSecond() ? offer.second() : second.heard;
+    heardSerial = serial;
+    owesComparison = true;
+    owesFileComparison = true;
+    owesMessageComparison = true;
+    long leadUs = records.clock.leadUs();
+    records.clock.follow(offer.clocks().valuesUs());
+    records.postClock().follow(offer.clocks().postsUs());
+    records.savedClock.onWallClock(offer.clocks().wallUs());
+    sentLeadUs += records.clock.leadUs() - leadUs;
+    if (gathered == Gathered.NOTHING && offer.gathered() != Gathered.NOTHING) {
+      gathered = Gathered.CLOCKS;
+    }
+  }
+
+  /** Answers the neighbour's asks if that is due, and returns when it will be. */
+  long answer() {
+    return Math.min(answer(responder, Topic.REPLY), answer(fileResponder, Topic.FILE_REPLY));
+  }
+
+  private long answer(Responder asked, Topic topic) {
+    return asked.answer(
+        records::nowUs,
+        (serial, queries) -> send(topic, serial, Reply.to(queries, records, kept, neighbour)));
+  }
+
+  /** Once the last pull is over, begins one for the kinds in which the latest offer differs. */
+  void compare(Supplier<List<Long>> ours) {
+    noteEndOfPull();
+    if (owesFileComparison && heard != null && filePull.isBetweenTurns()) {
+      owesFileComparison = false;
+      pullIfOffered(filePull, heard, Feeds.FILES_KIND, ours);
+    }
+    if (owesMessageComparison && heard != null && pull.keepsMessagesWaiting()) {
+      owesMessageComparison = false;
+      pullIfOffered(pull, heard, Feeds.MESSAGES_KIND, ours);
+    }
+    if (owesComparison && heard != null && pull.isDone()) {
+      owesMessageComparison = false;
+      for (int kind = 0; kind < Feeds.FILES_KIND; kind++) {
+        pullIfOffered(pull, heard, kind, ours);
+      }
+      owesComparison = false;
+      pulling = heard;
+      pullingRound = second.heard;
+      pull.wasUnsettled = false;
+      noteEndOfPull();
+    }
+  }
+
+  /** Asks for what none of those is bringing already, and returns when to look again. */
+  long fetch(List<Partner> all) {
+    return Math.min(
+        fetch(all, Topic.ASK, each -> each.pull),
+        fetch(all, Topic.FILE_ASK, each -> each.filePull));
+  }
+
+  private long fetch(List<Partner> all, Topic topic, Function<Partner, Pull> pulls) {
+    Pull pull = pulls.apply(this);
+    if (pull.mayAsk()) {
+      if (!context.mayAsk().test(neighbour.name())) {
+        return records.nowUs() + 100 * MS;
+      }
+      long serial = context.serials().getAsLong();
+      // A second copy over a cheaper way costs less than waiting for a dearer one.
+      List<Partner> rivals =
+          all.stream()
+              .filter(other -> !other.equals(this))
+              .filter(other -> other.neighbour.way().compareTo(neighbour.way()) <= 0)
+              .toList();
+      byte[] ask =
+          pull.ask(
+              serial,
+              range -> rivals.stream().anyMatch(other -> pulls.apply(other).isFetching(range)));
+      if (ask != null) {
+        send(topic, serial, ask);
+      }
+    }
+    return pull.dueUs();
+  }
+
+  private static void pullIfOffered(Pull into, Offer offer, int kind, Supplier<List<Long>> ours) {
+    long offered = fingerprint(offer.fingerprints(), kind);
+    if (offered != 0 && offered != fingerprint(ours.get(), kind)) {
+      into.add(Range.ofKind(kind));
+    }
+  }
+
+  private static long fingerprint(List<Long> all, int kind) {
+    return kind < all.size() ? all.get(kind) : 0;
+  }
+
+  private void noteEndOfPull() {
+    if (!pull.isDone() || pulling == null) {
+      return;
+    }
+    hasBeenPulled = true;
+    second.pulled = pullingRound;
+    if (pulling.gathered() == Gathered.RECORDS) {
+      sources = pulling.sources();
+      gathered = Gathered.RECORDS;
+    }
+  }
+
+  /**
+   * Has the next offer carry that round, unless the last one was too recent. Returns when to try
+   * again.
+   */
+  long propose(SecondEcho.Round round) {
+    if (records.nowUs() < nextRoundUs) {
+      return nextRoundUs;
+    }
+    nextRoundUs = records.nowUs() + gapUs();
+    second.sent = round;
+    owesRound = true;
+    return NEVER;
+  }
+
+  private long gapUs() {
+    return switch (neighbour.way()) {
+      case NEAR -> NEAR_GAP_US;
+      case QUICK -> QUICK_GAP_US;
+      case SLOW, TUNNEL -> SLOW_GAP_US;
+    };
+  }
+
+  /**
+   * Makes an offer if there is news or the last had no receipt, and returns when to look again.
+   *
+   * @param topic whether the neighbour is one by a detour
+   */
+  long offer(
+      Topic topic,
+      Gathered beyond,
+      Echo.Sources from,
+      boolean failing,
+      List<String> detours,
+      boolean bypass,
+      Supplier<List<Long>> ours) {
+    long nowUs = records.nowUs();
+    boolean news =
+        sent == null
+            || owesRound
+            || beyond.compareTo(sent.gathered()) > 0
+            || (beyond == Gathered.RECORDS && !from.equals(sent.sources()))
+            || topic != sentTopic
+            || records.clock.leadUs() - sentLeadUs > CLOCK_JUMP_US
+            || bypass != sent.bypass()
+            || failing != sent.failing()
+            || !detours.equals(sent.detours());
+    if (sent != null && mayLackRecords && nowUs >= nextOfferUs) {
+      news |= owesOffer || !ours.get().equals(sent.fingerprints());
+      owesOffer = false;
+      mayLackRecords = false;
+    }
+    if (news) {
+      boolean hasRound = owesRound || (sent != null && sent.hasSecond() && repeatUs != NEVER);
+      owesRound = false;
+      sent =
+          new Offer(
+              session,
+              beyond,
+              from,
+              Clocks.of(records),
+              ours.get(),
+              failing,
+              detours,
+              bypass,
+              hasRound ? second.sent : SecondEcho.Round.NONE);
+      sentTopic = topic;
+      sentLeadUs = records.clock.leadUs();
+      sentSerial = context.serials().getAsLong();
+      nextOfferUs = nowUs + gapUs();
+      repeatGapUs =
+          neighbour.way().compareTo(Neighbour.Way.SLOW) >= 0 ? SLOW_GAP_US : Bulk.FIRST_REPEAT_US;
+    }
+    if (sent != null && (news || nowUs >= repeatUs)) {
+      send(topic, sentSerial, sent.encode());
+      repeatUs = nowUs + repeatGapUs;
+      repeatGapUs = Math.min(2 * repeatGapUs, LAST_REPEAT_US);
+    }
+    long nextUs = Math.min(repeatUs, isHung() ? hungUntilUs : NEVER);
+    return Math.min(nextUs, mayLackRecords ? nextOfferUs : NEVER);
+  }
+
+  void send(Topic topic, long serial, byte[] message) {
+    List<byte[]> pieces =
+        Piece.cut(
+            topic,
+            serial,
+            message,
+            neighbour.way() == Neighbour.Way.TUNNEL
+                ? Piece.TUNNELLED_BODY_BYTES
+                : Piece.BODY_BYTES);
+    context
+        .afterCommit()
+        .accept(() -> context.outputs().send(records.group, neighbour.id(), topic.code(), pieces));
+  }
+}

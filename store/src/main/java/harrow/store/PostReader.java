@@ -1,0 +1,329 @@
+package harrow.store;
+
+import harrow.protocol.api.Payload;
+import harrow.protocol.wire.Writer;
+import harrow.store.kept.Attachment;
+import harrow.store.kept.Cursor;
+import harrow.store.kept.MessageId;
+import harrow.store.kept.Post;
+import harrow.store.kept.Spans;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads kept messages for clients, a page at a time (H6). */
+public final class PostReader {
+  /** One thing that a client is told. */
+  public sealed interface Entry {
+    /** About how many bytes of memory it keeps in use. */
+    long weight();
+
+    /** It is null in a listing by time. */
+    @Nullable Cursor cursor();
+  }
+
+  /**
+   * A kept message.
+   *
+   * @param proved false if its author has been revoked, since a thief may have signed it
+   * @param leftUs the most time that it can have left, while {@code freshUs} is the least
+   * @param conflicts the others with its author and key, none of which is known to be the later
+   * @param unordered whether it may be older than one of its author's with an earlier arrival
+   */
+  public record Message(
+      MessageId id,
+      Post post,
+      boolean proved,
+      boolean late,
+      long receivedUs,
+      long leftUs,
+      long freshUs,
+      List<MessageId> conflicts,
+      boolean unordered,
+      @Nullable Cursor cursor)
+      implements Entry {
+    @Override
+    public long weight() {
+      return 640L + post.body().payload().bytes().length;
+    }
+  }
+
+  /** The reader goes without some messages of those authors. */
+  public record Gap(GapReason reason, List<String> authors, @Nullable Cursor cursor)
+      implements Entry {
+    @Override
+    public long weight() {
+      return 80L * authors.size();
+    }
+  }
+
+  /** Entries, where the next page begins, and whether there are no more so far. */
+  public record Page<T>(List<Entry> entries, T next, boolean last) {}
+
+  /** A place in the listing by time. */
+  public record Moment(long timeUs, long feed) {
+    public static final Moment START = new Moment(-1, 0);
+  }
+
+  /**
+   * Some of a file.
+   *
+   * @param bytes empty if the part that was asked for has yet to come
+   * @param heldBytes about how much of the file this node has
+   */
+  public record Slice(Attachment file, byte[] bytes, long nextPart, long heldBytes) {}
+
+  private static final int SLICE_BYTES = 3 * Attachment.PART_BYTES;
+
+  private final Posts posts;
+
+  PostReader(Posts posts) {
+    this.posts = posts;
+  }
+
+  /** The arrivals of the gaps that one kind of reader is owed for a feed. */
+  private interface Owed {
+    LongStream of(Feed feed, GapReason reason, LongPredicate isInPage);
+  }
+
+  /** Every message after the cursor. Without one, an expiry is a gap only if no consumer had it. */
+  public Page<Cursor> after(@Nullable Cursor cursor, long maxBytes) {
+    Owed owed =
+        (feed, reason, isInPage) -> {
+          if (reason == GapReason.EXPIRED) {
+            return LongStream.of(cursor == null ? feed.lostUnreadArrival : feed.lostArrival)
+                .filter(isInPage)
+                .filter(_ -> cursor != null || isLostToAll(feed));
+          }
+          // A follower's order stays broken although what was out of reach has come since.
+          return raised(feed, reason)
+              .filter(isInPage)
+              .filter(_ ->
+                  reason == GapReason.OUT_OF_REACH
+                      || posts.gaps.stillHolds(feed, reason, new Spans()));
+        };
+    return byArrival(cursor == null ? Cursor.START : cursor, false, owed, maxBytes);
+  }
+
+  private static LongStream raised(Feed feed, GapReason reason) {
+    return feed.gaps.raised.get(reason) instanceof FeedGaps.Raised(long first, long last)
+        ? LongStream.of(first, last)
+        : LongStream.empty();
+  }
+
+  private boolean isLostToAll(Feed feed) {
+    return feed.lostFileArrival == feed.lostUnreadArrival
+        || new ConsumerNotes(posts)
+            .byConsumer(Had.FeedName.of(feed)).values().stream()
+                .noneMatch(numbers -> Unread.coversExpired(posts, numbers, feed));
+  }
+
+  /**
+   * The same for {@link Unread}, with gaps only for what its consumer has not had.
+   *
+   * @param toldOf the arrival of the last gap that it has acknowledged
+   */
+  Page<Cursor> unread(Cursor cursor, long toldOf, Function<Feed, Spans> had, long maxBytes) {
+    Owed owed =
+        (feed, reason, isInPage) ->
+            (reason == GapReason.EXPIRED
+                    ? LongStream.of(feed.lostUnreadArrival)
+                    : raised(feed, reason))
+                .filter(arrival -> arrival > toldOf && isInPage.test(arrival))
+                .filter(_ ->
+                    reason == GapReason.EXPIRED
+                        ? feed.lostFileArrival > toldOf
+                            || !Unread.coversExpired(posts, had.apply(feed), feed)
+                        : posts.gaps.stillHolds(feed, reason, had.apply(feed)));
+    return byArrival(cursor, true, owed, maxBytes);
+  }
+
+  /** Whether a live message will be on this disk. It is empty while its feed is unknown here. */
+  public Optional<Boolean> willHold(MessageId id) {
+    return Optional.ofNullable(posts.feeds.find(id))
+        .map(feed ->
+            feed.had.contains(id.seq())
+                || (posts.mayHold(feed)
+                    && posts.feeds.lackOfRoom(id.author(), Payload.MAX_BYTES, Posts.SLACK)
+                        == null));
+  }
+
+  private Page<Cursor> byArrival(Cursor from, boolean unreadOnly, Owed owed, long maxBytes) {
+    posts.order.onReader();
+    Arrivals arrivals = posts.arrivals;
+    long after = Math.max(arrivals.resolve(from), unreadOnly ? arrivals.read() : 0);
+    LongFunction<Cursor> cursorAt =
+        arrival -> arrivals.cursorAt(arrival, arrivals.holes.pass(from.skipped(), after, arrival));
+    // A consumer goes by ids instead.
+    Predicate<PostStorage.Row> isRepeat =
+        row -> !unreadOnly && arrivals.holes.wasTold(row, after, from.skipped());
+    Collector page;
+    do {
+      // The cursors must know of every hole that they pass.
+      page = new Collector(maxBytes, cursorAt, unreadOnly);
+      posts.rows.byArrival(after, unreadOnly, isRepeat.or(page));
+    } while (posts.removeDamaged());
+    long end = page.cutAfter instanceof PostStorage.Row row ? row.arrival() : posts.arrivals.last();
+    // A page without holes has lost nothing.
+    if (end - after > page.entries.size()) {
+      Collection<Feed> feeds = posts.feeds.ofMessages();
+      for (GapReason reason : GapReason.values()) {
+        Set<String> authors = new TreeSet<>();
+        LongSummaryStatistics losses = new LongSummaryStatistics();
+        for (Feed feed : feeds) {
+          if (feed.lastGapArrival() > after) {
+            owed.of(feed, reason, at -> at > after && at <= end)
+                .forEach(at -> {
+                  authors.add(feed.author.name());
+                  losses.accept(at);
+                });
+          }
+        }
+        if (!authors.isEmpty()) {
+          // A consumer acknowledges a gap by its cursor, which must cover all that the gap names.
+          long at = unreadOnly ? losses.getMax() : losses.getMin();
+          long before = page.entries.stream().filter(entry -> arrivalOf(entry) < at).count();
+          page.entries.add((int) before, new Gap(reason, List.copyOf(authors), cursorAt.apply(at)));
+        }
+      }
+    }
+    return new Page<>(page.entries, cursorAt.apply(end), page.cutAfter == null);
+  }
+
+  private static long arrivalOf(Entry entry) {
+    return Objects.requireNonNull(entry.cursor()).arrival();
+  }
+
+  /** What a listing lacks of the messages that this device is owed, as far as this node knows. */
+  public List<Gap> lacking() {
+    Map<GapReason, Set<String>> authors = new EnumMap<>(GapReason.class);
+    for (Feed feed : posts.feeds.ofMessages()) {
+      for (GapReason reason : posts.gaps.reasonsNow(feed)) {
+        authors.computeIfAbsent(reason, _ -> new TreeSet<>()).add(feed.author.name());
+      }
+    }
+    return authors.entrySet().stream()
+        .map(each -> new Gap(each.getKey(), List.copyOf(each.getValue()), null))
+        .toList();
+  }
+
+  /** The same as {@link #byTime}, and its last page ends with {@link #lacking}. */
+  public Page<Moment> log(Moment after, long maxBytes) {
+    Page<Moment> page;
+    do {
+      // A message that is mended leaves no gap, so its page must have it.
+      page = byTime(after, maxBytes);
+    } while (posts.removeDamaged());
+    if (page.last()) {
+      page.entries().addAll(lacking());
+    }
+    return page;
+  }
+
+  /** Every message that is held, by the authors' clocks, and so each author's in order. */
+  public Page<Moment> byTime(Moment after, long maxBytes) {
+    Collector page = new Collector(maxBytes, null, false);
+    posts.rows.byTime(after.timeUs, after.feed, page);
+    return page.cutAfter instanceof PostStorage.Row row
+        ? new Page<>(page.entries, new Moment(row.timeUs(), row.feed()), false)
+        : new Page<>(page.entries, after, true);
+  }
+
+  private final class Collector implements Predicate<PostStorage.Row> {
+    final List<Entry> entries = new ArrayList<>();
+    PostStorage.@Nullable Row cutAfter;
+    private final @Nullable LongFunction<Cursor> cursorAt;
+    private final boolean allLate;
+    private long roomBytes;
+
+    Collector(long roomBytes, @Nullable LongFunction<Cursor> cursorAt, boolean allLate) {
+      this.roomBytes = roomBytes;
+      this.cursorAt = cursorAt;
+      this.allLate = allLate;
+    }
+
+    @Override
+    public boolean test(PostStorage.Row row) {
+      Feed feed = posts.feeds.find(row.feed());
+      if (feed != null && row.dueUs() <= posts.records.nowUs()) {
+        // The sweep may be behind, or may fail for want of room.
+        roomBytes -= row.bytes().length;
+        if (row.arrival() != PostStorage.WAITING) {
+          posts.onLost(feed, row);
+        }
+      } else if (feed != null
+          && HeldPost.of(feed, row) instanceof HeldPost held
+          && !posts.keys.isBuried(feed, held.post())) {
+        entries.add(
+            new Message(
+                feed.idOf(row.seq()),
+                held.post(),
+                !posts.records.successors.isVoid(feed.author),
+                allLate || held.late(),
+                held.receivedUs(),
+                held.leftUs(posts.records.nowUs()),
+                held.freshUs(posts.records),
+                posts.keys.conflictsOf(feed, held.post()),
+                feed.unordered.contains(row.seq()),
+                cursorAt == null ? null : cursorAt.apply(row.arrival())));
+        roomBytes -= entries.getLast().weight();
+      }
+      cutAfter = roomBytes > 0 ? null : row;
+      return roomBytes > 0;
+    }
+  }
+
+  /** The file of that message from a part on, counted from 0. It may throw a {@link Refusal}. */
+  public Slice file(MessageId id, long part) {
+    HeldPost message = held(id);
+    if (!(message.post().body().file() instanceof Attachment file)) {
+      throw new Refusal(id.text() + " is a message without a file");
+    }
+    if (!(posts.feeds.find(file.feed()) instanceof Feed feed)
+        || !feed.isFile()
+        || !feed.author.equals(message.feed().author)) {
+      return new Slice(file, new byte[0], part, 0);
+    }
+    Writer bytes = new Writer(SLICE_BYTES);
+    long[] next = {part};
+    posts.rows.inFeed(
+        feed.key(),
+        part + 1,
+        file.parts() + 1L,
+        row -> {
+          if (row.seq() != next[0] + 1) {
+            return false;
+          }
+          next[0]++;
+          return bytes.raw(HeldPost.of(feed, row).post().body().payload().bytes()).size()
+              < SLICE_BYTES;
+        });
+    return new Slice(file, bytes.toBytes(), next[0], file.bytesIn(feed.count));
+  }
+
+  HeldPost held(MessageId id) {
+    if (posts.feeds.find(id) instanceof Feed feed
+        && posts.find(feed, id.seq()) instanceof HeldPost held) {
+      return held;
+    }
+    throw new Refusal(
+        "this node holds no message "
+            + id.text()
+            + " in "
+            + posts.records.group
+            + ": it has expired or been replaced, or has yet to come");
+  }
+}

@@ -1,0 +1,389 @@
+package harrow.store;
+
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.NEVER;
+import static harrow.protocol.station.Agenda.SECOND;
+import static harrow.protocol.wire.MalformedException.require;
+
+import harrow.crypto.Credential;
+import harrow.protocol.bulk.Piece;
+import harrow.protocol.wire.MalformedException;
+import harrow.protocol.wire.Reader;
+import harrow.protocol.wire.Writer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SequencedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fetches what one neighbour holds and this node lacks, by range-based set reconciliation (X6). One
+ * ask is open at a time, and whatever its reply leaves unanswered is asked again.
+ */
+final class Pull {
+  /**
+   * A reply that stands still for this long is given up. Bulk can wait for seconds on a thin link.
+   */
+  private static final long PATIENCE_US = 10 * SECOND;
+
+  private static final long LONGEST_PATIENCE_US = 160 * SECOND;
+
+  /** What a reply brings is passed on at its end, or this often while it lasts. */
+  private static final long PASS_ON_US = SECOND;
+
+  /** Asks take the lowest ranges first, so that honest replies leave no more than this open. */
+  private static final int MAX_RANGES = 16 * Range.MAX_PARTS * Query.MAX_IN_ASK;
+
+  private final Records records;
+  private final Kept kept;
+  private final String neighbour;
+
+  /** The ranges that have yet to be asked about, by their starts. No two overlap. */
+  private final NavigableMap<Long, Range> pending = new TreeMap<>();
+
+  /** The open ask's queries that have not been answered in full. */
+  private final NavigableMap<Long, Query> asked = new TreeMap<>();
+
+  /** By its position, where the next window begins of a feed that takes several asks. */
+  private final Map<Long, Long> windows = new HashMap<>();
+
+  /** The positions of files that fill whole replies. They take turns, after all else (H8). */
+  private final SequencedSet<Long> turns = new LinkedHashSet<>();
+
+  /** Whether records have filled the last reply, so that the next is for any kept messages. */
+  private boolean owesMessagesATurn;
+
+  private final List<Credential> authors = new ArrayList<>();
+  private Reassembly reply = new Reassembly();
+  private final Slack slack = new Slack();
+  private FeedIntake intake;
+  private long serial;
+  private long resumeAt;
+  private boolean progressed;
+  private boolean isTakingTurn;
+
+  /** Whether a reply has said {@link Reply#UNSETTLED} since its owner last reset this. */
+  boolean wasUnsettled;
+
+  /** When the other neighbours are told of what is new, unless the reply ends sooner. */
+  private long passOnUs = NEVER;
+
+  private long patienceUs = PATIENCE_US;
+
+  /** When the open ask is given up, or else when the next may be made. */
+  private long dueUs;
+
+  Pull(Records records, Kept kept, String neighbour) {
+    this.records = records;
+    this.kept = kept;
+    this.neighbour = neighbour;
+    intake = new FeedIntake(kept, slack);
+  }
+
+  void add(Range range) {
+    if (records.refusesValues && RecordKind.VALUE.range().contains(range.from())) {
+      return;
+    }
+    long from = range.from();
+    for (long turn : new TreeSet<>(turns).subSet(from, range.to())) {
+      addPart(from, turn);
+      from = turn + 1;
+    }
+    addPart(from, range.to());
+  }
+
+  private void addPart(long from, long to) {
+    if (from < to) {
+      pending.put(from, new Range(from, to));
+    }
+  }
+
+  boolean isDone() {
+    return isBetweenTurns() && turns.isEmpty();
+  }
+
+  /** Whether nothing is left but long files, none of which is being asked for. */
+  boolean isBetweenTurns() {
+    return pending.isEmpty() && asked.isEmpty();
+  }
+
+  /** Whether new kept messages would have to wait for a long fetch of records. */
+  boolean keepsMessagesWaiting() {
+    return owesMessagesATurn && !isAsking() && !lacksPartOf(Feeds.MESSAGES);
+  }
+
+  /** Whether any of that range has yet to be fetched. */
+  boolean lacksPartOf(Range range) {
+    return !pending.subMap(range.from(), range.to()).isEmpty()
+        || !asked.subMap(range.from(), range.to()).isEmpty();
+  }
+
+  /** Whether the last ask came to nothing. */
+  boolean hasFailed() {
+    return patienceUs > PATIENCE_US;
+  }
+
+  boolean isAsking() {
+    return !asked.isEmpty();
+  }
+
+  /**
+   * Whether the open ask should bring records of that range. One that follows a failure may not.
+   */
+  boolean isFetching(Range range) {
+    // One long file must not keep a whole range from being asked of another neighbour.
+    if (hasFailed() || (isTakingTurn && range.to() - range.from() > 1)) {
+      return false;
+    }
+    Long first = asked.floorKey(range.from());
+    return asked.subMap(first == null ? range.from() : first, range.to()).values().stream()
+        .anyMatch(query -> !(query instanceof Query.Compare) && query.range().to() > range.from());
+  }
+
+  /** Gives up an ask whose reply has stood still. */
+  void expire() {
+    if (isAsking() && records.nowUs() >= dueUs) {
+      fail();
+    }
+  }
+
+  private void fail() {
+    patienceUs = Math.min(2 * patienceUs, LONGEST_PATIENCE_US);
+    endAsk();
+  }
+
+  boolean mayAsk() {
+    return !isAsking() && !isDone() && records.nowUs() >= dueUs;
+  }
+
+  long dueUs() {
+    long askUs = isAsking() || (!isDone() && dueUs > records.nowUs()) ? dueUs : NEVER;
+    return Math.min(askUs, passOnUs);
+  }
+
+  /**
+   * Opens the next ask, unless all that it would fetch is on its way from other neighbours. Those
+   * ranges wait, so that no record comes twice.
+   */
+  byte @Nullable [] ask(long itsSerial, Predicate<Range> isOnItsWay) {
+    Writer message = new Writer(256);
+    for (Range range : next(isOnItsWay)) {
+      if (!isOnItsWay.test(range)) {
+        Query query = queryFor(range);
+        byte[] encoded = query.encode();
+        if (message.size() + encoded.length > Query.MAX_ASK_BYTES - Integer.BYTES) {
+          break;
+        }
+        pending.remove(range.from());
+        asked.put(range.from(), query);
+        if (query.range().to() < range.to()) {
+          add(new Range(query.range().to(), range.to()));
+        }
+        Reassembly.writePart(encoded, message);
+      }
+    }
+    if (asked.isEmpty()) {
+      return null;
+    }
+    serial = itsSerial;
+    slack.onAsk(records.nowUs());
+    progressed = false;
+    dueUs = records.nowUs() + patienceUs;
+    return message.toBytes();
+  }
+
+  private List<Range> next(Predicate<Range> isOnItsWay) {
+    long from =
+        owesMessagesATurn && lacksPartOf(Feeds.MESSAGES) && !isOnItsWay.test(Feeds.MESSAGES)
+            ? Feeds.MESSAGES.from()
+            : 0;
+    List<Range> first = pending.tailMap(from).values().stream().limit(Query.MAX_IN_ASK).toList();
+    isTakingTurn = !turns.isEmpty() && first.stream().allMatch(isOnItsWay);
+    if (!isTakingTurn) {
+      return first;
+    }
+    List<Range> turn =
+        turns.stream()
+            .map(at -> new Range(at, at + 1))
+            .filter(isOnItsWay.negate())
+            .limit(1)
+            .toList();
+    turn.forEach(range -> turns.remove(range.from()));
+    return turn;
+  }
+
+  private Query queryFor(Range range) {
+    if (Feeds.covers(range)) {
+      boolean isFirst = asked.values().stream().noneMatch(Query.Follow.class::isInstance);
+      Feeds feeds = kept.posts().feeds;
+      Range first = feeds.firstToAsk(range);
+      long fromSeq = windows.getOrDefault(range.from(), 1L);
+      return feeds.queryFor(first, fromSeq, isFirst, kept.live().recent.last())
+              instanceof Query listing
+          ? listing
+          : comparison(first);
+    }
+    List<Item> held = records.shelf.items(range, Query.MAX_ITEMS + 1);
+    return held.size() <= Query.MAX_ITEMS || range.to() - range.from() == 1
+        ? new Query.Fetch(range, held)
+        : comparison(range);
+  }
+
+  private Query comparison(Range range) {
+    return new Query.Compare(
+        range, range.split().stream().map(part -> kept.fingerprint(part, neighbour)).toList());
+  }
+
+  /** Throws {@link MalformedException}, and then the ask is made again when its patience ends. */
+  void onReply(Piece piece) {
+    if (!isAsking() || piece.serial() != serial) {
+      return;
+    }
+    dueUs = records.nowUs() + patienceUs;
+    try {
+      reply.add(piece).forEach(part -> onPart(new Reader(part)));
+    } catch (MalformedException e) {
+      fail();
+      throw e;
+    }
+    if (reply.isComplete() && !progressed) {
+      fail();
+    } else if (reply.isComplete() || !isAsking()) {
+      endAsk();
+      patienceUs = PATIENCE_US;
+      dueUs = 0;
+    }
+  }
+
+  private void onPart(Reader in) {
+    require(isAsking(), "more answers than queries");
+    Query query = asked.firstEntry().getValue();
+    switch (in.u8()) {
+      case Reply.AUTHOR -> {
+        authors.add(records.authors.check(in.raw(in.remaining())));
+        records.successors.learn(authors.getLast());
+      }
+      case Reply.RECORD -> onRecord(query, in);
+      case Reply.RECIPIENTS -> intake.onRecipients(in);
+      case Reply.HEADER ->
+          note(intake.onHeader(asFollow(query), authors.get(in.upTo(authors.size() - 1)), in));
+      case Reply.FEED -> note(intake.onFeed(asFollow(query), in));
+      case Reply.POST -> note(intake.onPost(asFollow(query), in, false));
+      case Reply.NEXT_POST -> note(intake.onPost(asFollow(query), in, true));
+      case Reply.CAVEATS -> intake.onCaveats(in);
+      case Reply.PROOF -> note(intake.onProof(asFollow(query), in));
+      case Reply.GONE -> note(intake.onGone(in));
+      case Reply.SLACK -> slack.read(in);
+      case Reply.UNSETTLED -> wasUnsettled = true;
+      case Reply.DONE -> onDone(query, in.number());
+      // A later build may add parts.
+      default -> {}
+    }
+  }
+
+  private static Query.Follow asFollow(Query query) {
+    require(query instanceof Query.Follow, "not asked for");
+    return (Query.Follow) query;
+  }
+
+  private void note(FeedIntake.Effect effect) {
+    long position = intake.position() + (effect == FeedIntake.Effect.REFUSAL ? 1 : 0);
+    progressed |=
+        position > resumeAt
+            || effect == FeedIntake.Effect.PROGRESS
+            || effect == FeedIntake.Effect.GAIN;
+    noteGain(effect == FeedIntake.Effect.GAIN);
+    resumeAt = Math.max(resumeAt, position);
+  }
+
+  private void onRecord(Query query, Reader in) {
+    Credential author = authors.get(in.upTo(authors.size() - 1));
+    long ageUs = LiveRecord.readAgeMs(in) * MS;
+    long bornUs = records.nowUs() - records.waitedUs() - ageUs;
+    SignedRecord record = SignedRecord.read(in);
+    long position = records.slotOf(new Held(record, author, bornUs)).position();
+    require(query instanceof Query.Fetch && query.range().contains(position), "not asked for");
+    progressed |= position >= resumeAt;
+    resumeAt = Math.max(resumeAt, position + 1);
+    if (author.grants(records.group)
+        && !records.successors.isVoid(author)
+        && record.isSignedBy(author, records.group)) {
+      long freshUntilUs =
+          record.draft().expires()
+              ? slack.freshUntilUs(record.draft().lifetimeS() * SECOND - ageUs)
+              : Freshness.UNKNOWN;
+      noteGain(records.merge(new Held(record, author, bornUs, freshUntilUs)));
+      if (Keys.isTombstone(record.content())) {
+        kept.posts().onFetchedTombstone();
+        kept.posts().amendments.onFetched(record.content());
+      }
+    }
+  }
+
+  private void onDone(Query query, long differing) {
+    require(pending.size() < MAX_RANGES, "too many ranges differ");
+    asked.pollFirstEntry();
+    progressed = true;
+    resumeAt = 0;
+    if (query instanceof Query.Follow follow
+        && follow.held().size() == 1
+        && follow.held().getFirst().nextSeq() > 0) {
+      windows.put(query.range().from(), follow.held().getFirst().nextSeq());
+      add(query.range());
+    }
+    List<Range> parts = query instanceof Query.Compare ? query.range().split() : List.of();
+    for (int i = 0; i < parts.size(); i++) {
+      if (((differing >> i) & 1) != 0) {
+        add(parts.get(i));
+      }
+    }
+  }
+
+  private void endAsk() {
+    owesMessagesATurn = isAsking() && asked.firstKey() < Feeds.MESSAGES.from();
+    if (isAsking()
+        && Feeds.FILES.contains(resumeAt)
+        && asked.firstEntry().getValue().range().contains(resumeAt)) {
+      turns.add(resumeAt);
+    }
+    for (Query query : asked.values()) {
+      Range range = query.range();
+      if (resumeAt < range.to()) {
+        add(new Range(Math.max(range.from(), resumeAt), range.to()));
+      }
+    }
+    asked.clear();
+    windows.keySet().removeIf(at -> !pending.containsKey(at) && !turns.contains(at));
+    authors.clear();
+    intake = new FeedIntake(kept, slack);
+    reply = new Reassembly();
+    resumeAt = 0;
+  }
+
+  /** Forgets all, because the neighbour has, or because what was fetched could not be saved. */
+  void abandon() {
+    endAsk();
+    pending.clear();
+    windows.clear();
+    turns.clear();
+    owesMessagesATurn = false;
+    dueUs = 0;
+  }
+
+  private void noteGain(boolean gained) {
+    passOnUs = gained ? Math.min(passOnUs, records.nowUs() + PASS_ON_US) : passOnUs;
+  }
+
+  /** Whether the other neighbours should now be told of something new. It says so only once. */
+  boolean takeGain() {
+    boolean taken = passOnUs != NEVER && (!isAsking() || records.nowUs() >= passOnUs);
+    passOnUs = taken ? NEVER : passOnUs;
+    return taken;
+  }
+}

@@ -1,0 +1,42 @@
+package harrow.store;
+
+/** How far this run has learned whether its disk lacks any of its own kept messages (H6). */
+final class Recovery {
+  private final Kept kept;
+  private final Exchange exchange;
+
+  /** Whether this run has ever had all that a view with other members held. */
+  private boolean hasCaughtUp;
+
+  private boolean hasMetOthers;
+
+  Recovery(Kept kept, Exchange exchange) {
+    this.kept = kept;
+    this.exchange = exchange;
+  }
+
+  PostWriter.Footing footing() {
+    // A send may open the store before it has been told of its neighbours.
+    boolean isAlone =
+        exchange.isMember() ? !exchange.hasCompany() : kept.belonging().present().size() <= 1;
+    if (isAlone && !hasMetOthers) {
+      return PostWriter.Footing.HAS_MET_NOBODY;
+    }
+    return !hasCaughtUp && exchange.hasOffers()
+        ? PostWriter.Footing.CATCHING_UP
+        : PostWriter.Footing.CAUGHT_UP;
+  }
+
+  void advance() {
+    Reach reach = kept.reach;
+    hasMetOthers |= exchange.hasOffers();
+    hasCaughtUp =
+        hasCaughtUp
+            || (exchange.hasCompany() && !reach.hasMissed() && reach.hasGathered(reach.view()));
+  }
+
+  Listing answer(Listing.Question question) {
+    Posts posts = kept.posts();
+    return Listing.of(posts, posts.records.self().name(), question, hasCaughtUp);
+  }
+}

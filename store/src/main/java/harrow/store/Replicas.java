@@ -1,0 +1,274 @@
+package harrow.store;
+
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.NEVER;
+
+import harrow.crypto.Identity;
+import harrow.crypto.Revocation;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's whole store, without threads, clocks or files of its own. One thread drives it: any work
+ * within {@link #transact}, and then {@link #advance}.
+ */
+public final class Replicas {
+  /**
+   * Each open ask may hold a reply's pieces in memory, so a device has only so many over all
+   * groups.
+   */
+  private static final int MAX_ASKS_OF_DEVICE = 16;
+
+  /** A group that cannot even tell its neighbours of a failure tries again after this. */
+  private static final long RETRY_US = 100 * MS;
+
+  /**
+   * What the store does to the world. Nothing is said until what it rests on has been committed.
+   */
+  public interface Outputs {
+    /** See {@link harrow.protocol.api.Bulk#send}. */
+    void send(String group, long neighbour, int topic, List<byte[]> pieces);
+
+    /** These members are to be neighbours besides those in the tree. */
+    void detour(String group, Set<String> members);
+
+    /** Watchers have something to read. */
+    void changed(String group);
+
+    /** The group's clock has followed those of all the members that this membership can reach. */
+    void hasClocks(String group, long membership);
+
+    /** The same, and those members were more than this one. */
+    default void hasOthersClocks(String group, long membership) {}
+
+    /** The group's kept messages or their receipts have changed. */
+    default void kept(String group, Kept.Summary summary) {}
+
+    /** The group's values and claims now take so many bytes. */
+    default void sized(String group, long bytes) {}
+
+    /** The disk takes nothing of the group for that reason or, if it is null, does so again. */
+    default void failing(String group, @Nullable String reason) {}
+  }
+
+  /**
+   * What all groups share.
+   *
+   * @param device gives this device, which may take a wider credential at any time (G11)
+   * @param serials gives rising numbers for messages and sessions
+   * @param mayAsk whether another ask may be opened with a device
+   */
+  record Context(
+      Supplier<Identity> device,
+      Storage storage,
+      Limits limits,
+      Authors authors,
+      Outputs outputs,
+      Consumer<String> warn,
+      Consumer<Runnable> afterCommit,
+      LongSupplier serials,
+      Predicate<String> mayAsk,
+      LongSupplier waitedUs) {
+    Identity identity() {
+      return device.get();
+    }
+
+    Context in(String group) {
+      return new Context(
+          () -> identity().in(group),
+          storage,
+          limits,
+          authors,
+          outputs,
+          warn,
+          afterCommit,
+          serials,
+          mayAsk,
+          waitedUs);
+    }
+  }
+
+  private final Context context;
+  private final Map<String, Replica> byGroup = new LinkedHashMap<>();
+  private final Map<String, Long> dueUs = new LinkedHashMap<>();
+  private final Set<Replica> touched = new LinkedHashSet<>();
+
+  /** By device, the groups that may have an ask open with it, so that no count visits them all. */
+  private final Map<String, Set<Replica>> askers = new LinkedHashMap<>();
+
+  private final List<Runnable> unsaid = new ArrayList<>();
+  private final Caches caches = new Caches();
+  private final FeedPager pager;
+  private long lastSerial;
+  private long replacements;
+  private long waitedUs;
+  private boolean inDoubt;
+
+  /** Lines for the operator go to {@code warn}, and are repeated for as long as they are true. */
+  public Replicas(
+      Identity identity, Storage storage, Limits limits, Outputs outputs, Consumer<String> warn) {
+    this(() -> identity, storage, limits, outputs, warn);
+  }
+
+  /** The same, for a device that may take a wider credential. */
+  public Replicas(
+      Supplier<Identity> device,
+      Storage storage,
+      Limits limits,
+      Outputs outputs,
+      Consumer<String> warn) {
+    context =
+        new Context(
+            device,
+            storage,
+            limits,
+            new Authors(device.get().authority()),
+            outputs,
+            warn,
+            unsaid::add,
+            () -> ++lastSerial,
+            this::mayAsk,
+            () -> waitedUs);
+    pager = new FeedPager(limits.feedsInMemory(), touched::add);
+  }
+
+  private boolean mayAsk(String device) {
+    Set<Replica> asking = askers.computeIfAbsent(device, _ -> new LinkedHashSet<>());
+    asking.removeIf(replica -> replica.asksTo(device) == 0);
+    if (asking.stream().mapToLong(replica -> replica.asksTo(device)).sum() >= MAX_ASKS_OF_DEVICE) {
+      return false;
+    }
+    asking.addAll(touched);
+    return true;
+  }
+
+  /** The groups for which anything was ever stored, each with the ids of its {@link Claims}. */
+  public Map<String, List<Long>> claimsByGroup() {
+    Map<String, List<Long>> claims = new LinkedHashMap<>();
+    context.storage.groups().forEach(group -> claims.put(group, of(group).claims().ids()));
+    return claims;
+  }
+
+  /** It is for use within the present transaction. */
+  public Replica of(String group) {
+    Replica replica = byGroup.computeIfAbsent(group, _ -> new Replica(context.in(group), group));
+    touched.add(replica);
+    caches.onJob(byGroup.values());
+    pager.onUse(replica);
+    dueUs.put(group, Long.MIN_VALUE);
+    return replica;
+  }
+
+  /** The node has left the group. Returns whether it still tends records there that will expire. */
+  public boolean leave(String group) {
+    Replica replica = of(group);
+    replica.beginMembership(0);
+    boolean tended = replica.awaitsExpiry();
+    if (!tended) {
+      byGroup.remove(group);
+      dueUs.remove(group);
+      askers.values().forEach(asking -> asking.remove(replica));
+      askers.values().removeIf(Set::isEmpty);
+      pager.forget(replica);
+    }
+    return tended;
+  }
+
+  /** Takes the highest generation of each name that was lost, ahead of {@link #revoke}. */
+  public void lose(Map<String, Integer> generations) {
+    context.authors.lose(generations);
+  }
+
+  /** Takes the revocations that spare keys, ahead of {@link #revoke}. */
+  public void spare(Map<String, Revocation> byName) {
+    context.authors.spare(byName);
+  }
+
+  /** Takes the highest revoked generation of each name. */
+  public void revoke(Map<String, Integer> generations) {
+    context.authors.revoke(generations);
+    byGroup.keySet().forEach(group -> of(group).onRevocation());
+  }
+
+  /**
+   * Does the work and commits it. If the disk fails this says why, and none of the work is kept
+   * unless it {@linkplain #isInDoubt is in doubt}.
+   */
+  public Optional<String> transact(Runnable work) {
+    followFile();
+    inDoubt = false;
+    try {
+      work.run();
+      touched.forEach(Replica::beforeCommit);
+      context.storage.commit();
+      unsaid.forEach(Runnable::run);
+      touched.forEach(Replica::onCommit);
+      return Optional.empty();
+    } catch (StorageFailure failure) {
+      context.storage.rollBack();
+      String reason = String.valueOf(failure.getMessage());
+      touched.forEach(replica -> replica.onRollback(reason));
+      inDoubt = failure.isInDoubt();
+      if (inDoubt) {
+        touched.forEach(Replica::announce);
+      }
+      context.warn.accept(reason);
+      return Optional.of(reason);
+    } finally {
+      waitedUs = 0;
+      unsaid.clear();
+      touched.clear();
+    }
+  }
+
+  /**
+   * The work that follows has waited so long for the disk, and whatever it brings has aged
+   * meanwhile.
+   */
+  public void afterWaiting(long durationUs) {
+    waitedUs = durationUs;
+  }
+
+  /** Whether the last transaction failed in such a way that all of it may have been kept. */
+  public boolean isInDoubt() {
+    return inDoubt;
+  }
+
+  /** No group may go by what it remembers of a file that is gone. */
+  private void followFile() {
+    long latest = context.storage.replacements();
+    if (latest != replacements) {
+      replacements = latest;
+      byGroup.values().forEach(Replica::onReplaced);
+      dueUs.replaceAll((_, _) -> Long.MIN_VALUE);
+    }
+  }
+
+  /** Does what is due, and returns when to be called next, on the storage's clock. */
+  public long advance() {
+    followFile();
+    long nowUs = context.storage.nowUs();
+    List<String> due =
+        dueUs.entrySet().stream()
+            .filter(each -> each.getValue() <= nowUs)
+            .map(Map.Entry::getKey)
+            .toList();
+    for (String group : due) {
+      // Each has a transaction of its own, so that damage to one group's records stops no other.
+      if (transact(() -> dueUs.put(group, of(group).advance())).isPresent()) {
+        dueUs.put(group, nowUs + RETRY_US);
+      }
+    }
+    return dueUs.values().stream().mapToLong(Long::longValue).min().orElse(NEVER);
+  }
+}

@@ -1,0 +1,39 @@
+package harrow.store;
+
+import java.util.List;
+
+/**
+ * Where records are kept, and the time by which they age. Any call may throw {@link
+ * StorageFailure}.
+ */
+public interface Storage {
+  /** Time that has surely passed. It never runs backwards or fast, even across restarts. */
+  long nowUs();
+
+  /** The machine's wall clock, which may be wrong by decades. */
+  long wallUs();
+
+  /** The groups for which anything was ever stored. */
+  List<String> groups();
+
+  GroupStorage of(String group);
+
+  /**
+   * Grows when what is stored has been removed or replaced from outside, as by a restore. It never
+   * throws.
+   */
+  default long replacements() {
+    return 0;
+  }
+
+  /** Whether the largest message would fit. */
+  default boolean hasRoom() {
+    return true;
+  }
+
+  /** Makes all changes since the last commit durable, or throws. */
+  void commit();
+
+  /** Undoes all changes since the last commit, unless they are in doubt. It never throws. */
+  void rollBack();
+}
