@@ -182,6 +182,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 The reports of the large runs are in [results/](results).
 
 - [The baseline](baseline.md)
+- [Past figures of the performance page](past-figures.md)
 - [Past runs on one machine](past-performance.md)
 - [From 300 machines to 1,000](many-machines.md)
 - [Past runs on many machines](past-scale.md)

@@ -56,7 +56,7 @@ The agent is a client inside the node. One on the socket would have needed a thr
 
 `dev/fleet-swarm` runs the devices in three processes. With all 4,000 alive, those and the coordinator shared three cores, and the devices answered seconds late.
 The first look then called 128 of 200 sites out of touch after its fixed 10 s, which a thin uplink at headquarters would cause too. The wait now counts from the last site that was found.
-That run was not repeated, for want of cores. [The figures](../docs/performance.md#the-fleet) are with three devices of each site still running.
+That run was not repeated, for want of cores. [The figures](past-figures.md#the-fleet) are with three devices of each site still running.
 
 ## An operator's day
 

@@ -1,6 +1,6 @@
 # The four bars of kept messages and relays
 
-Four bars were missed. Each was profiled or traced first. Today's figures are in [performance](../docs/performance.md#kept-messages).
+Four bars were missed. Each was profiled or traced first. Today's figures are in [performance](past-figures.md#kept-messages).
 
 ## Sends a second
 

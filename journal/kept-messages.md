@@ -2,7 +2,7 @@
 
 **The problem.** A convoy that was away for three minutes got 0 of 18 orders. The store could carry records across a split, but served any member, and in the random order of its keys' hashes.
 
-**The choice.** Signed logs, one for each author, run and list of recipients, on the store's exchange. The rules are in [docs/protocol/kept.md](../docs/protocol/kept.md), and the figures in [performance](../docs/performance.md#kept-messages).
+**The choice.** Signed logs, one for each author, run and list of recipients, on the store's exchange. The rules are in [docs/protocol/kept.md](../docs/protocol/kept.md), and the figures in [performance](past-figures.md#kept-messages).
 
 ## Decided without building the other way
 

@@ -11,7 +11,7 @@
 | What of direct messages? | They are refused, with a notice. | Delivery among one server's clients. It would work or fail by where the other person happens to be connected. |
 | Who may connect? | An authority for each group and site, and a list of the certificates that stand. | The authority alone, under which a lost phone stays in for ever. |
 
-Changes are written to clients every 50 ms. That is most of the median of 39 to 46 ms in [the measurement](../docs/performance.md#tak). At 150 reports a second it makes 20 writes a second to a client instead of 150; a server without it was not timed.
+Changes are written to clients every 50 ms. That is most of the median of 39 to 46 ms in [the measurement](past-figures.md#tak). At 150 reports a second it makes 20 writes a second to a client instead of 150; a server without it was not timed.
 
 **What went wrong on the way.** Three clients each sent 200 markers, 200 lines of chat and positions, while one node was killed, one stopped, one paused, and a server paused until its node put it out. Each got the others' 400 and 400 once, but:
 

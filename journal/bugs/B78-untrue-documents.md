@@ -12,8 +12,8 @@ What had been written in as limits is now B67 and B156.
 A second reading, after 264e6764, set the documents against the code's constants and the journal. It added what B3, B52, B58, B91 and B158 let an attacker do to `SECURITY.md`, and corrected how long an attempt and a start's wait last, how many lanes a link has, and what a suspension does to a link's keys.
 Every class, test and link that these pages name was looked up.
 
-Still open: most figures were not measured again.
+Most figures were never measured again, so they moved to [the journal](../past-figures.md), and the performance page now has only those of the present code. Still open: the long runs of the fuzzers.
 
-**Test.** `PublishedFiguresTest`, which is expected to fail until they have been.
+**Test.** `PublishedFiguresTest` holds that page to two commits at most.
 
 **Found by** review.

@@ -2,7 +2,6 @@ package harrow.lab.draws;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harrow.testing.OpenBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,7 +14,6 @@ class PublishedFiguresTest {
   private static final Pattern COMMIT = Pattern.compile("`[0-9a-f]{8}`");
 
   @Test
-  @OpenBug(id = "B78", failsWith = "commits that were measured")
   void allAreOfOneVersionOrOfTheOneThatItIsComparedWith() throws IOException {
     String manual = Files.readString(Path.of("../docs/performance.md"));
 

@@ -14,7 +14,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/** Finds a device's store, and sees to it that no node leaves another behind unasked (X12). */
+/** Finds a device's store, and sees to it that no node leaves another behind unasked (X14). */
 public final class StoreDirectory {
   private final Path directory;
   private final Identity device;

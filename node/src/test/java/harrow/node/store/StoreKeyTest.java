@@ -18,7 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Only the whole device key opens a store, and no store is left behind unasked (X12). */
+/** Only the whole device key opens a store, and no store is left behind unasked (X14). */
 class StoreKeyTest extends KeptCamp {
   private static final int MESSAGES = 2500;
 
