@@ -182,6 +182,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 The reports of the large runs are in [results/](results).
 
 - [The baseline](baseline.md)
+- [How the lab settles what the scenario format leaves open](lab-rulings.md)
 - [Past figures of the performance page](past-figures.md)
 - [Past runs on one machine](past-performance.md)
 - [From 300 machines to 1,000](many-machines.md)
