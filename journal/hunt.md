@@ -39,7 +39,7 @@ For 12787 the threshold is a price. `relief-60`'s wait p99 is 521 if links count
 
 For 18128, shortening the time for which deep members admit latecomers made the seed pass and changed nothing under other seeds, so it was not kept.
 
-**These are the seeds that were fixed against.** [The list of defects](../docs/defects.md#a-key-comes-late) gives the count for fresh ones.
+**These are the seeds that were fixed against.** The protocol's page of that time gives the count for fresh ones.
 
 ## Two more from fresh seeds
 
@@ -48,4 +48,4 @@ For 18128, shortening the time for which deep members admit latecomers made the 
 - **702213: three left at once, and one was not confirmed.** It had heard another go just before it began to count, and did not count that.
 
 At 11ab415 seeds 1 to 20,000 pass, and 11 of 60,000 fresh ones fail. Seven of the eight that I tried on the code from before these changes fail there too.
-[The list of defects](../docs/defects.md#a-key-comes-late) sorts them.
+The protocol's page of that time sorts them.

@@ -32,7 +32,7 @@ for each group.
 the root of its tree, and every send waited for ever in a view that looked healthy. The hunt found it within minutes, and a root
 that is not the sequencer now calls the roll (V1). The flaw was older than the change that exposed it.
 
-What is still missed is listed in [the list of defects](../docs/defects.md#a-key-comes-late).
+What is still missed is listed in the protocol's page of that time.
 
 ## One-way cuts
 
