@@ -4,7 +4,6 @@ import harrow.lab.linux.RunClock;
 import harrow.lab.linux.Tun;
 import harrow.lab.network.Network;
 import harrow.lab.plan.Plan;
-import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -49,12 +48,13 @@ final class Lane implements Runnable {
       while (running) {
         int read = take();
         release();
-        if (read == 0) {
-          long nowUs = RunClock.nowUs();
+        long nowUs = RunClock.nowUs();
+        long nextTickUs = RunClock.tickAt(nowUs + 1, tickUs);
+        if (read == 0 && wire.nextDueUs() > nextTickUs + tickUs) {
           long dueUs = Math.clamp(wire.nextDueUs(), nowUs + 1, nowUs + IDLE_US);
           tun.awaitPacket(RunClock.tickAt(dueUs, tickUs) - nowUs);
         } else if (read < MAX_READS_PER_TICK) {
-          RunClock.sleepUntil(RunClock.nextTick(tickUs));
+          RunClock.sleepUntil(nextTickUs);
         }
       }
     }
@@ -78,11 +78,10 @@ final class Lane implements Runnable {
       if (packet == null) {
         return read;
       }
-      ByteBuffer header = ByteBuffer.wrap(packet);
       // The kernel also offers IPv6 router solicitations to every new device.
       if (packet[0] >> 4 == 4) {
-        Plan.Node from = nodeOfIp.get(header.getInt(12));
-        Plan.Node to = nodeOfIp.get(header.getInt(16));
+        Plan.Node from = nodeOfIp.get(ipAt(packet, 12));
+        Plan.Node to = nodeOfIp.get(ipAt(packet, 16));
         Network now = network.get();
         // nftables would drop a cut packet on arrival, but only after it had loaded two uplinks.
         if (from != null && to != null && now.reaches(from.index(), to.index())) {
@@ -91,6 +90,14 @@ final class Lane implements Runnable {
       }
     }
     return MAX_READS_PER_TICK;
+  }
+
+  private static int ipAt(byte[] packet, int at) {
+    int ip = 0;
+    for (int i = at; i < at + Integer.BYTES; i++) {
+      ip = ip << Byte.SIZE | Byte.toUnsignedInt(packet[i]);
+    }
+    return ip;
   }
 
   private synchronized void release() {

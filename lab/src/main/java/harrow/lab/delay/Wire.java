@@ -6,8 +6,6 @@ import harrow.lab.network.Losses;
 import harrow.lab.network.Uplink;
 import harrow.lab.network.UplinkQueue;
 import harrow.lab.plan.Plan;
-import java.nio.ByteBuffer;
-import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalDouble;
 import java.util.OptionalLong;
@@ -24,15 +22,21 @@ final class Wire {
   record Gate(UplinkQueue out, UplinkQueue in) {}
 
   /** A packet, and the site whose uplink it has yet to enter, if any. */
-  private record Flight(long dueUs, long number, byte[] packet, int entering) {}
+  private record Flight(long dueUs, long number, byte[] packet, int entering)
+      implements Comparable<Flight> {
+    @Override
+    public int compareTo(Flight other) {
+      return dueUs == other.dueUs
+          ? Long.compare(number, other.number)
+          : Long.compare(dueUs, other.dueUs);
+    }
+  }
 
   private static final int ARRIVED = -1;
   private static final long STRAGGLE_US = 50_000;
 
   // Unbounded in form only: no packet stays longer than two full queues and a link's delay.
-  private final PriorityQueue<Flight> flights =
-      new PriorityQueue<>(
-          Comparator.comparingLong(Flight::dueUs).thenComparingLong(Flight::number));
+  private final PriorityQueue<Flight> flights = new PriorityQueue<>();
   private final List<Gate> gates;
   private final Losses losses;
   private final SplittableRandom random;
@@ -102,7 +106,7 @@ final class Wire {
 
   /** Reads the IPv4 header's flag for more fragments, and its fragment offset. */
   private static boolean isFragment(byte[] packet) {
-    return (ByteBuffer.wrap(packet).getShort(6) & 0x3fff) != 0;
+    return (packet[6] & 0x3f) != 0 || packet[7] != 0;
   }
 
   private boolean happens(double percent) {

@@ -235,6 +235,9 @@ public final class Director {
       stage.network(after.network());
     }
     for (int group = 0; group < plan.groups().size(); group++) {
+      if (before.members().get(group).equals(after.members().get(group))) {
+        continue;
+      }
       BitSet moved = (BitSet) before.members().get(group).clone();
       moved.xor(after.members().get(group));
       for (int node : moved.stream().toArray()) {

@@ -9,7 +9,6 @@ import harrow.lab.scenario.Scenario;
 import harrow.lab.schedule.Situation;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.PriorityQueue;
@@ -31,7 +30,7 @@ final class Traffic {
     boolean isReady(int node, int group);
   }
 
-  private final class Source {
+  private final class Source implements Comparable<Source> {
     final int index;
     final Demand demand;
     final Zipf zipf;
@@ -48,6 +47,13 @@ final class Traffic {
       dueUs = (double) zeroUs + demand.flow().fromUs();
     }
 
+    @Override
+    public int compareTo(Source other) {
+      return dueUs == other.dueUs
+          ? Integer.compare(index, other.index)
+          : Double.compare(dueUs, other.dueUs);
+    }
+
     /** Queues itself for its next message, if its window has room for one. */
     void advance() {
       dueUs -= StrictMath.log(1 - random.nextDouble()) * 1e6 / demand.perS();
@@ -60,9 +66,7 @@ final class Traffic {
   private final Plan plan;
   private final long zeroUs;
   private final Senders senders;
-  private final PriorityQueue<Source> queue =
-      new PriorityQueue<>(
-          Comparator.<Source>comparingDouble(s -> s.dueUs).thenComparingInt(s -> s.index));
+  private final PriorityQueue<Source> queue = new PriorityQueue<>();
 
   Traffic(Plan plan, long zeroUs, Senders senders) {
     this.plan = plan;

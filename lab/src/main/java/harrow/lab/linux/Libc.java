@@ -21,7 +21,7 @@ final class Libc {
 
   private static final class Files {
     static final FunctionDescriptor TRANSFER =
-        FunctionDescriptor.of(JAVA_LONG, JAVA_INT, ADDRESS, JAVA_LONG);
+        FunctionDescriptor.of(JAVA_LONG, JAVA_INT, JAVA_LONG, JAVA_LONG);
     static final MethodHandle READ = link("read", TRANSFER);
     static final MethodHandle WRITE = link("write", TRANSFER);
     static final MethodHandle CLOSE = link("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
@@ -50,7 +50,7 @@ final class Libc {
         link(
             "sendto",
             FunctionDescriptor.of(
-                JAVA_LONG, JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT, ADDRESS, JAVA_INT));
+                JAVA_LONG, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_LONG, JAVA_INT));
   }
 
   private Libc() {}
@@ -88,17 +88,17 @@ final class Libc {
     }
   }
 
-  static long read(int fd, MemorySegment into, long length) {
+  static long read(int fd, PacketBuffer into, long length) {
     try {
-      return (long) Files.READ.invokeExact(fd, into, length);
+      return (long) Files.READ.invokeExact(fd, into.address(), length);
     } catch (Throwable e) {
       throw new LinkageError("read", e);
     }
   }
 
-  static long write(int fd, MemorySegment from, long length) {
+  static long write(int fd, PacketBuffer from, long length) {
     try {
-      return (long) Files.WRITE.invokeExact(fd, from, length);
+      return (long) Files.WRITE.invokeExact(fd, from.address(), length);
     } catch (Throwable e) {
       throw new LinkageError("write", e);
     }
@@ -136,9 +136,9 @@ final class Libc {
     }
   }
 
-  static long sendto(int fd, MemorySegment from, long length, MemorySegment to) {
+  static long sendto(int fd, PacketBuffer from, long length, PacketBuffer to, int toLength) {
     try {
-      return (long) Sockets.SENDTO.invokeExact(fd, from, length, 0, to, (int) to.byteSize());
+      return (long) Sockets.SENDTO.invokeExact(fd, from.address(), length, 0, to.address(), toLength);
     } catch (Throwable e) {
       throw new LinkageError("sendto", e);
     }

@@ -1,11 +1,10 @@
 package harrow.lab.linux;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static java.lang.foreign.ValueLayout.JAVA_SHORT;
 
 import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 
 /** Sends whole IPv4 packets as they are. One thread at a time; it lasts as long as the process. */
 public final class RawSocket {
@@ -22,8 +21,9 @@ public final class RawSocket {
   private static final int DESTINATION_AT = 16;
 
   private final Arena arena = Arena.ofAuto();
-  private final MemorySegment buffer = arena.allocate(Tun.MTU, 8);
-  private final MemorySegment destination = arena.allocate(16, 8);
+  private final PacketBuffer buffer = new PacketBuffer();
+  private final PacketBuffer destination = new PacketBuffer();
+  private final byte[] socketAddress = new byte[16];
   private final int fd = Libc.socket(AF_INET, SOCK_RAW_CLOEXEC, IPPROTO_RAW);
 
   public RawSocket() {
@@ -32,14 +32,15 @@ public final class RawSocket {
     }
     // Refused in a user namespace, where the default has to do.
     var _ = set(SO_SNDBUFFORCE, SEND_BUFFER_BYTES);
-    destination.set(JAVA_SHORT, 0, AF_INET);
+    ByteBuffer.wrap(socketAddress).order(ByteOrder.nativeOrder()).putShort(AF_INET);
   }
 
   /** A packet that has no route is lost, as it would have been without the detour. */
   public void send(byte[] packet) {
-    MemorySegment.copy(packet, 0, buffer, JAVA_BYTE, 0, packet.length);
-    MemorySegment.copy(packet, DESTINATION_AT, destination, JAVA_BYTE, 4, 4);
-    Libc.sendto(fd, buffer, packet.length, destination);
+    buffer.fill(packet);
+    System.arraycopy(packet, DESTINATION_AT, socketAddress, 4, 4);
+    destination.fill(socketAddress);
+    Libc.sendto(fd, buffer, packet.length, destination, socketAddress.length);
   }
 
   private int set(int option, int value) {

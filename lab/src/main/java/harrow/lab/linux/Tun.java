@@ -1,6 +1,5 @@
 package harrow.lab.linux;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.lang.foreign.ValueLayout.JAVA_SHORT;
@@ -19,7 +18,7 @@ public final class Tun implements AutoCloseable {
   private static final short POLLIN = 1;
 
   private final Arena arena = Arena.ofAuto();
-  private final MemorySegment buffer = arena.allocate(MTU, 8);
+  private final PacketBuffer buffer = new PacketBuffer();
   private final MemorySegment pollDescriptor = arena.allocate(8, 8);
   private final MemorySegment timeout = arena.allocate(16, 8);
   private final int fd;
@@ -40,12 +39,12 @@ public final class Tun implements AutoCloseable {
   /** The next packet, or null if none is waiting. */
   public byte @Nullable [] read() {
     long length = Libc.read(fd, buffer, MTU);
-    return length <= 0 ? null : buffer.asSlice(0, length).toArray(JAVA_BYTE);
+    return length <= 0 ? null : buffer.copy((int) length);
   }
 
   /** Gives the kernel a packet as if it had arrived on this device. */
   public void write(byte[] packet) {
-    MemorySegment.copy(packet, 0, buffer, JAVA_BYTE, 0, packet.length);
+    buffer.fill(packet);
     if (Libc.write(fd, buffer, packet.length) < 0) {
       throw new MachineException("a tun device refused a packet");
     }

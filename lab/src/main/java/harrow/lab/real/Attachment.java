@@ -163,10 +163,8 @@ final class Attachment implements Connection {
     while (end > 0 && received.get(end - 1) != '\n') {
       end--;
     }
-    try (JsonParser json = JSON.createParser(received.array(), 0, end)) {
-      while (json.nextToken() != null) {
-        new EventLine(json).tell(application, this, nowUs);
-      }
+    for (int at = 0; at < end; ) {
+      at = parseLine(received.array(), at, nowUs);
     }
     received.flip().position(end).compact();
     if (!received.hasRemaining()) {
@@ -175,6 +173,25 @@ final class Attachment implements Connection {
       }
       received = ByteBuffer.allocate(2 * received.capacity()).put(received.flip());
     }
+  }
+
+  /** Returns where the next line begins. */
+  private int parseLine(byte[] bytes, int start, long nowUs) throws IOException {
+    DeliveryLine line = DeliveryLine.read(bytes, start);
+    if (line != null) {
+      application.message(nowUs, line.group(), line.view(), line.seq(), line.from(), line.payload());
+      return line.end();
+    }
+    int end = start;
+    while (bytes[end] != '\n') {
+      end++;
+    }
+    try (JsonParser json = JSON.createParser(bytes, start, end - start)) {
+      while (json.nextToken() != null) {
+        new EventLine(json).tell(application, this, nowUs);
+      }
+    }
+    return end + 1;
   }
 
   private void request(String op, String group, String more) {

@@ -19,6 +19,11 @@ public record Selector(String key, List<String> patterns) {
   public BitSet select(List<String> names) {
     BitSet chosen = new BitSet();
     for (String pattern : patterns) {
+      // An event may ask this of thousands of names twice a second.
+      if (pattern.equals("*") && !names.isEmpty()) {
+        chosen.set(0, names.size());
+        continue;
+      }
       PathMatcher glob = compile(pattern);
       int[] matches =
           IntStream.range(0, names.size())

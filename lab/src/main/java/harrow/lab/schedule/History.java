@@ -16,15 +16,22 @@ public final class History {
   private final Plan plan;
   private final int group;
   private final List<Epoch> epochs = new CopyOnWriteArrayList<>();
+  private final boolean hasRelays;
+  private Situation last;
 
   History(Plan plan, int group, Situation initial) {
     this.plan = plan;
     this.group = group;
+    hasRelays = plan.relays().findAny().isPresent();
+    last = initial;
     epochs.add(new Epoch(plan, group, null, initial));
   }
 
   void add(Step step) {
-    if (latest().touchedBy(group, step.after())) {
+    // Most steps crash or restart a stranger, and only a relay could matter then.
+    boolean mayTouch = hasRelays || !last.differsOnlyOutside(group, step.after());
+    last = step.after();
+    if (mayTouch && latest().touchedBy(group, step.after())) {
       epochs.add(new Epoch(plan, group, step, step.after()));
     }
   }

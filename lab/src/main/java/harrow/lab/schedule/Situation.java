@@ -38,6 +38,19 @@ public record Situation(
         && !stalled.get(node);
   }
 
+  /** Whether all that differs is which strangers to this group are down, or what no epoch heeds. */
+  boolean differsOnlyOutside(int group, Situation other) {
+    BitSet changed = (BitSet) down.clone();
+    changed.xor(other.down);
+    return !changed.intersects(members.get(group))
+        && members.get(group).equals(other.members.get(group))
+        && network.equals(other.network)
+        && lasting.equals(other.lasting)
+        && longPaused.equals(other.longPaused)
+        && stalled.equals(other.stalled)
+        && uplinks.equals(other.uplinks);
+  }
+
   /** Of the path between two sites, their uplinks included, or of the links within one. */
   public Grade grade(int site, int otherSite) {
     Grade link = Grade.ofLink(network.links().between(site, otherSite));
