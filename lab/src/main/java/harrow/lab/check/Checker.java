@@ -50,7 +50,7 @@ public final class Checker {
     checkFormed(evidence);
     Touches touches = new Touches(evidence);
     Deadlines.check(evidence, touches, findings);
-    findings.needlessViews += NeedlessViews.count(evidence, touches);
+    NeedlessViews.check(evidence, touches, findings);
     findings.evictions += Evictions.count(evidence);
     Waits.measure(evidence, findings);
     findings.add(Lanes.of(evidence));

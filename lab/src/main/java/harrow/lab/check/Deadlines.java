@@ -92,8 +92,7 @@ final class Deadlines {
         heal,
         agreed.isPresent() ? Math.max(0, agreed.getAsLong() - fromUs) : Spread.INFINITE);
     if (inTime.isEmpty()) {
-      evidence.breach(
-          Promise.DEADLINES,
+      breach(
           deadlineUs,
           "%s s after \"%s\", a side of %d had no view of its own (%s): %s"
               .formatted(
@@ -126,8 +125,7 @@ final class Deadlines {
                     side.keylessFor(longestRekeyUs, Math.max(fromUs, evidence.zeroUs)).stream())
                 .min();
     wrongUs.ifPresent(atUs ->
-        evidence.breach(
-            Promise.DEADLINES,
+        breach(
             atUs,
             "untouched for 10 s or more, a side of %d was not in one open view of exactly itself: %s"
                 .formatted(side.size(), side.describe(atUs))));
@@ -140,13 +138,17 @@ final class Deadlines {
         if (askedUs != SeatRecord.NEVER
             && membership.ending() != Ending.LEFT_CONFIRMED
             && undisturbed(seat.node(), askedUs)) {
-          evidence.breach(
-              Promise.DEADLINES,
+          breach(
               askedUs,
               "the leave of " + membership.me() + " met no other touch, yet was not confirmed");
         }
       }
     }
+  }
+
+  private void breach(long atUs, String what) {
+    evidence.breach(Promise.DEADLINES, atUs, what);
+    findings.tail.deadline(evidence, atUs, what);
   }
 
   private boolean undisturbed(int leaver, long askedUs) {

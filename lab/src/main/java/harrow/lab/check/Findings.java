@@ -49,6 +49,7 @@ public final class Findings {
   Map<Integer, Aftermath> steps = new TreeMap<>();
   List<Timeline.Group> lanes = new ArrayList<>();
   List<String> beyondLimits = new ArrayList<>();
+  TailTally tail = new TailTally();
   KeptTally kept = new KeptTally();
   RekeyCost rekey = RekeyCost.NONE;
   Map<String, Long> counters = new TreeMap<>();
@@ -71,6 +72,7 @@ public final class Findings {
     other.fates.forEach((fate, count) -> fates.merge(fate, count, Long::sum));
     resent += other.resent;
     kept.add(other.kept);
+    tail.add(other.tail);
     deliveries += other.deliveries;
     needlessViews += other.needlessViews;
     evictions += other.evictions;

@@ -1,7 +1,9 @@
 package harrow.lab.check;
 
+import harrow.lab.record.Rosters;
 import harrow.lab.schedule.Epoch;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
@@ -12,10 +14,26 @@ final class NeedlessViews {
 
   private NeedlessViews() {}
 
-  static long count(Evidence evidence, Touches touches) {
-    return evidence.views.values().stream()
-        .filter(view -> view.firstUs() > evidence.zeroUs && needless(evidence, touches, view))
-        .count();
+  static void check(Evidence evidence, Touches touches, Findings findings) {
+    for (View view : evidence.views.values()) {
+      if (view.firstUs() > evidence.zeroUs && needless(evidence, touches, view)) {
+        findings.needlessViews++;
+        findings.tail.needlessView(evidence, view.firstUs(), describe(view));
+      }
+    }
+  }
+
+  private static String describe(View view) {
+    Holding first = view.holders().getFirst();
+    List<String> before = first.previous().map(last -> last.tenure().members()).orElse(List.of());
+    List<String> after = view.roster().members();
+    return "view %s of %d, first at %s, lost [%s] and gained [%s]"
+        .formatted(
+            view.id(), after.size(), first.me(), onlyIn(before, after), onlyIn(after, before));
+  }
+
+  private static String onlyIn(List<String> members, List<String> others) {
+    return Rosters.some(members.stream().filter(member -> !others.contains(member)).toList());
   }
 
   private static boolean needless(Evidence evidence, Touches touches, View view) {

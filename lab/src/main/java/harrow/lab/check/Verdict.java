@@ -107,6 +107,7 @@ public record Verdict(Report report, Timeline timeline) {
         found.auditedViews,
         events,
         StageTally.anatomy(found.stagesByGroup),
+        found.tail.report(found.waits.count()),
         Report.MeanMax.of(
             measured.nodes().stream().mapToDouble(node -> node.packetsSent() / seconds(run))),
         Report.MeanMax.of(

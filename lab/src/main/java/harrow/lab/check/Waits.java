@@ -47,6 +47,7 @@ final class Waits {
 
   private static void measure(Evidence evidence, Findings findings, long dueUs, long waitUs) {
     findings.waits.add(waitUs);
+    findings.tail.waited(evidence, dueUs, waitUs);
     findings
         .seconds
         .computeIfAbsent((int) ((dueUs - evidence.zeroUs) / 1_000_000), _ -> new Spread())

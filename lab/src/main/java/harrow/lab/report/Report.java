@@ -128,6 +128,7 @@ public record Report(
       long auditedViews,
       List<Aftermath> events,
       Anatomy waits,
+      Tail tail,
       MeanMax packetsPerS,
       MeanMax kbitS,
       MeanMax peers,

@@ -16,6 +16,7 @@ public final class ReportTable {
   private static final int MAX_EVENTS = 30;
   private static final int MAX_SECONDS = 20;
   private static final int MAX_VIOLATIONS = 12;
+  private static final int MAX_SHARES = 8;
 
   private final StringBuilder text = new StringBuilder();
 
@@ -34,6 +35,7 @@ public final class ReportTable {
     if (detail) {
       table.events(report.detail().events());
       table.anatomy(report.detail().waits());
+      table.tail(report.detail().tail());
       table.slowest(timeline.seconds());
       table.line("%ncounters: %s", report.detail().counters());
     }
@@ -217,6 +219,20 @@ public final class ReportTable {
     report.detail().violations().stream()
         .limit(MAX_VIOLATIONS)
         .forEach(violation -> line("  %s", violation));
+  }
+
+  private void tail(Tail tail) {
+    if (tail.longWaitsPercent() > 0) {
+      line("%n%.3f%% of the waits were over %d ms:", tail.longWaitsPercent(), Tail.LONG_MS);
+      for (List<Tail.Share> shares : List.of(tail.byEvent(), tail.byGroup())) {
+        shares.stream()
+            .limit(MAX_SHARES)
+            .forEach(each ->
+                line(
+                    "%7.3f%%  due from %.1f to %.1f s  %s",
+                    each.percent(), each.fromS(), each.untilS(), each.of()));
+      }
+    }
   }
 
   private static String judged(String kind, Report.Judged times) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.lab.report.Anatomy;
 import harrow.lab.report.Report;
+import harrow.lab.report.Tail;
 import harrow.lab.report.Timeline;
 import harrow.lab.report.Timeline.View;
 import java.io.IOException;
@@ -124,7 +125,7 @@ class PictureTest {
             List.of(),
             List.of(),
             new Report.Detail(
-                1, violations, 0, List.of(), Anatomy.NONE, spread, spread, spread, Map.of()),
+                1, violations, 0, List.of(), Anatomy.NONE, Tail.NONE, spread, spread, spread, Map.of()),
             null,
             null);
     Path file = dir.resolve("report.html");
