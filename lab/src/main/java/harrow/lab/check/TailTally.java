@@ -83,7 +83,8 @@ final class TailTally {
   private List<Tail.Share> shares(BinaryOperator<String> name, long allWaits) {
     Map<String, Stretch> sums = new TreeMap<>();
     longWaits.forEach((group, byEvent) ->
-        byEvent.forEach((event, each) -> sums.merge(name.apply(group, event), each, Stretch::plus)));
+        byEvent.forEach(
+            (event, each) -> sums.merge(name.apply(group, event), each, Stretch::plus)));
     List<Tail.Share> shares = new ArrayList<>();
     sums.forEach((of, sum) ->
         shares.add(

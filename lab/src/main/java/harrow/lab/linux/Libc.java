@@ -138,7 +138,8 @@ final class Libc {
 
   static long sendto(int fd, PacketBuffer from, long length, PacketBuffer to, int toLength) {
     try {
-      return (long) Sockets.SENDTO.invokeExact(fd, from.address(), length, 0, to.address(), toLength);
+      return (long)
+          Sockets.SENDTO.invokeExact(fd, from.address(), length, 0, to.address(), toLength);
     } catch (Throwable e) {
       throw new LinkageError("sendto", e);
     }

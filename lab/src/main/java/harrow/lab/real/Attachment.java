@@ -179,7 +179,8 @@ final class Attachment implements Connection {
   private int parseLine(byte[] bytes, int start, long nowUs) throws IOException {
     DeliveryLine line = DeliveryLine.read(bytes, start);
     if (line != null) {
-      application.message(nowUs, line.group(), line.view(), line.seq(), line.from(), line.payload());
+      application.message(
+          nowUs, line.group(), line.view(), line.seq(), line.from(), line.payload());
       return line.end();
     }
     int end = start;

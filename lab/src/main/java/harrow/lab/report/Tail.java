@@ -17,7 +17,8 @@ public record Tail(
     List<Share> byEventAndGroup,
     List<Lapse> deadlines,
     List<Lapse> needlessViews) {
-  public static final Tail NONE = new Tail(0, List.of(), List.of(), List.of(), List.of(), List.of());
+  public static final Tail NONE =
+      new Tail(0, List.of(), List.of(), List.of(), List.of(), List.of());
   public static final int LONG_MS = 2000;
   public static final int MAX_LISTED = 500;
 

@@ -125,7 +125,16 @@ class PictureTest {
             List.of(),
             List.of(),
             new Report.Detail(
-                1, violations, 0, List.of(), Anatomy.NONE, Tail.NONE, spread, spread, spread, Map.of()),
+                1,
+                violations,
+                0,
+                List.of(),
+                Anatomy.NONE,
+                Tail.NONE,
+                spread,
+                spread,
+                spread,
+                Map.of()),
             null,
             null);
     Path file = dir.resolve("report.html");
