@@ -20,8 +20,8 @@ import org.graalvm.word.WordFactory;
  * the TLB at most objects, which is dear in a virtual machine. See journal/node-runtime.md.
  */
 final class HugeHeap extends PosixVirtualMemoryProvider {
-  /** What a busy node uses. Memory beyond it still goes back to the system when it is free. */
-  private static final int KEPT_BYTES = 24 << 20;
+  /** What every node with traffic uses. Memory beyond it still goes back to the system when it is free. */
+  private static final int KEPT_BYTES = 12 << 20;
 
   private static final int MADV_HUGEPAGE = 14;
 

@@ -1,28 +1,52 @@
 package harrow.aot;
 
+import com.oracle.svm.core.annotate.Inject;
+import com.oracle.svm.core.annotate.RecomputeFieldValue;
 import com.oracle.svm.core.annotate.Substitute;
 import com.oracle.svm.core.annotate.TargetClass;
 import org.graalvm.word.UnsignedWord;
 import org.graalvm.word.WordFactory;
 
 /**
- * The collector grows its young generation while it takes over a twentieth of the time, as in a
- * flood. Left to itself it would start at the largest size. See journal/node-runtime.md.
+ * The young generation starts small, and grows only in a flood. Left to itself the collector would
+ * start at the largest size. See journal/node-runtime.md.
  */
 @TargetClass(className = "com.oracle.svm.core.genscavenge.AbstractCollectionPolicy")
 final class YoungSize {
-  /** Half is young, and half of that is for new objects. */
+  /** Half is young, and half of that is for new objects. The collector makes no smaller space. */
   @Substitute
   UnsignedWord getInitialHeapSize() {
-    return WordFactory.unsigned(32 << 20);
+    return WordFactory.unsigned(16 << 20);
   }
 }
 
-/** Nor does it shrink below where it began, since much of a collection's cost is fixed. */
+/**
+ * The collector asks for more while it takes over a twentieth of the time. So it does for a moment
+ * when many views change, which is just when the most is live. Only a flood keeps it asking.
+ */
 @TargetClass(className = "com.oracle.svm.core.genscavenge.AdaptiveCollectionPolicy")
-final class LeastYoungSize {
+final class YoungGrowth {
+  @Inject
+  @RecomputeFieldValue(kind = RecomputeFieldValue.Kind.Reset)
+  private long askedNs;
+
+  @Inject
+  @RecomputeFieldValue(kind = RecomputeFieldValue.Kind.Reset)
+  private int asks;
+
   @Substitute
-  private static UnsignedWord edenDecrement(UnsignedWord eden) {
-    return eden.aboveThan(8 << 20) ? eden.unsignedDivide(20) : WordFactory.zero();
+  private UnsignedWord edenIncrementWithSupplementAlignedUp(UnsignedWord eden) {
+    long nowNs = System.nanoTime();
+    asks = nowNs - askedNs > Flood.GAP_NS ? 0 : Math.min(asks + 1, Flood.COLLECTIONS);
+    askedNs = nowNs;
+    return asks < Flood.COLLECTIONS ? WordFactory.zero() : eden.unsignedDivide(4);
   }
+}
+
+/** A flood is so many collections in a row, none of them longer than the gap after the last. */
+final class Flood {
+  static final int COLLECTIONS = 64;
+  static final long GAP_NS = 500_000_000;
+
+  private Flood() {}
 }
