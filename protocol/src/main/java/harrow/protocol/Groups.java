@@ -100,7 +100,10 @@ final class Groups {
 
   /** Each group in turn has the first call on what is scarce. */
   void takeTurns() {
-    boolean spent = station.checks.refill(station.agenda.level().isStarved());
+    boolean starved = station.agenda.level().isStarved();
+    boolean spent = station.checks.refill(starved);
+    spent |= station.exchanges.refill(starved);
+    station.registrations.refill(starved);
     favoursKeys = spent && station.isChangingViews && !favoursKeys;
     if (favoursKeys) {
       return;

@@ -83,7 +83,7 @@ final class PollCycle {
     }
     hurried = changing || links.isStirred();
     station.effects.burst(links::flush);
-    if (station.checks.isSpent()) {
+    if (station.checks.isSpent() || station.exchanges.isSpent()) {
       // O11: the links have had their turn, so the work can go on.
       agenda.output();
     }

@@ -218,7 +218,7 @@ final class Departure {
     if (!gone.toEveryone()) {
       BitSet lacking = echo.tags().keyless(total.signers());
       if (!lacking.isEmpty()) {
-        keyless = station.checks.isSpent() ? keyless : lacking;
+        keyless = station.exchanges.isSpent() ? keyless : lacking;
         return;
       }
       if (echo.tags().isTrue(total)) {

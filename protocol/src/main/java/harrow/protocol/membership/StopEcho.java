@@ -99,7 +99,7 @@ final class StopEcho {
   void speak() {
     Station station = tags.station();
     BitSet keyless = tags.keyless(tags.blockOf(leaver));
-    if (!keyless.isEmpty() && station.checks.isSpent()) {
+    if (!keyless.isEmpty() && station.exchanges.isSpent()) {
       return;
     }
     if (!keyless.get(leaver)) {

@@ -147,7 +147,7 @@ final class CrossCheck {
         new Inquiry(register.group, roster.id(), digestOf(absent)).sendTo(link);
         charge(link, INQUIRY_BYTES);
       }
-      witness.inbox.drain(_ -> {});
+      witness.inbox.drain(roster, _ -> {});
       if (witness.answer == Answer.WHOLE && !witness.inbox.mayConcernAbsent(roster)) {
         checkedWith.add(link.name());
       }

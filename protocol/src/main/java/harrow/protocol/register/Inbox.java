@@ -4,7 +4,7 @@ import harrow.protocol.api.Counter;
 import harrow.protocol.frame.RegisterFrame.Updates;
 import harrow.protocol.link.Link;
 import harrow.protocol.roster.Roster;
-import harrow.protocol.station.Agenda;
+import harrow.protocol.station.RegisterQuota;
 import harrow.protocol.station.Station;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -46,10 +46,19 @@ final class Inbox {
     }
   }
 
-  /** Offers the register what it can take now, and names each device that was news. */
-  void drain(Consumer<String> taken) {
-    for (Iterator<Registration> each = waiting.values().iterator(); each.hasNext(); ) {
+  /**
+   * Offers the register what there is time for, and names each device that was news. Only those
+   * whom that view lacks cannot wait (G6), and none before there is a view.
+   */
+  void drain(Roster view, Consumer<String> taken) {
+    RegisterQuota quota = station.registrations;
+    boolean anyIsUrgent = view.size() > 0 && mayConcernAbsent(view);
+    for (Iterator<Registration> each = waiting.values().iterator();
+        each.hasNext() && quota.allows(anyIsUrgent); ) {
       Registration next = each.next();
+      if (!quota.allows(false) && register.isListed(next.credential(), view)) {
+        continue;
+      }
       switch (register.offer(next)) {
         case KNOWN -> each.remove();
         case TOO_SOON -> {}
@@ -67,14 +76,7 @@ final class Inbox {
         case NEW -> {
           each.remove();
           taken.accept(next.device());
-          station.checks.spend();
-          if (!station.load.hasLeisure() && !station.trickle.take(station.nowUs())) {
-            return;
-          }
-          if (station.checks.isSpent() && each.hasNext()) {
-            station.agenda.wakeAt(station.nowUs() + Agenda.TICK_US);
-            return;
-          }
+          quota.spend();
         }
       }
     }

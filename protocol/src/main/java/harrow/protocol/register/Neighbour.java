@@ -205,10 +205,12 @@ final class Neighbour {
   /** The first half of a poll: takes in what it has sent. */
   void absorb(boolean isCalm) {
     sightings.absorb();
-    inbox.drain(device -> {
-      owedOfAbsent.remove(device);
-      owedOfPresent.remove(device);
-    });
+    inbox.drain(
+        roster,
+        device -> {
+          owedOfAbsent.remove(device);
+          owedOfPresent.remove(device);
+        });
     if (inbox.takeOverflow()) {
       mustOpen = true;
       isCompared = false;

@@ -85,7 +85,7 @@ final class Keyring {
         return;
       }
     }
-    triedAt = station.checks.isSpent() ? -1 : station.credentials.arrivals();
+    triedAt = station.exchanges.isSpent() ? -1 : station.credentials.arrivals();
   }
 
   /** Whether keys are lacking whose credentials still seem to be on their way. */

@@ -28,7 +28,7 @@ public final class PairKeys {
     if (held.get(device) instanceof PairKey known) {
       return known;
     }
-    if (station.checks.isSpent()) {
+    if (station.exchanges.isSpent()) {
       station.agenda.soon();
       return null;
     }
@@ -36,7 +36,7 @@ public final class PairKeys {
     if (credential == null) {
       return null;
     }
-    station.checks.spend();
+    station.exchanges.spend();
     PairKey key = new PairKey(station.identity, credential);
     station.counters.count(Counter.PAIR_KEYS);
     held.put(device, key);

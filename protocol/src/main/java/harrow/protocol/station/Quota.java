@@ -5,14 +5,13 @@ package harrow.protocol.station;
  * of it at once would leave its links unanswered meanwhile, and be taken for dead.
  */
 public final class Quota {
-  /** A starved node has about an eighth of a core, or less. */
-  private static final int STARVED_PARTS = 8;
-
   private final int size;
+  private final int starvedSize;
   private long left;
 
-  Quota(int size) {
+  Quota(int size, int starvedSize) {
     this.size = size;
+    this.starvedSize = starvedSize;
     left = size;
   }
 
@@ -28,7 +27,7 @@ public final class Quota {
   /** Returns whether it had run out. */
   public boolean refill(boolean starved) {
     boolean spent = left == 0;
-    left = starved ? size / STARVED_PARTS : size;
+    left = starved ? starvedSize : size;
     return spent;
   }
 }

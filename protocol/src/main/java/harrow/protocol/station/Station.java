@@ -46,11 +46,18 @@ public final class Station {
   /** Since when a near peer has shared its site's name. */
   public long siteSharedUs = Agenda.NEVER;
 
-  /** L20: the checks of registrations without leisure, which take a five-hundredth of a core. */
-  public final TokenBucket trickle = new TokenBucket(25, 25);
+  public final RegisterQuota registrations = new RegisterQuota(this);
 
-  /** For checking signatures and making pair keys: about half a tick of one core. */
-  public final Quota checks = new Quota(128);
+  /**
+   * For checking signatures: about half a tick of a core, of which a starved node has an eighth.
+   */
+  public final Quota checks = new Quota(128, 16);
+
+  /**
+   * For making pair keys. Whole groups wait for each, and each is made once, so a starved node
+   * gains nothing by putting them off.
+   */
+  public final Quota exchanges = new Quota(128, 64);
 
   /** The tries of all the groups that miss too many members to try in a heal's time (T8). */
   public final TokenBucket longRounds = new TokenBucket(2, 5);
