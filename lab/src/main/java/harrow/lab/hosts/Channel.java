@@ -1,6 +1,7 @@
 package harrow.lab.hosts;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import harrow.lab.record.SeatRecord;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -26,6 +27,7 @@ final class Channel implements AutoCloseable {
 
   static {
     JSON.registerSubtypes(Note.class.getPermittedSubclasses());
+    JSON.addMixIn(SeatRecord.Tenure.class, RepeatedLists.class);
   }
 
   private final Socket socket;
