@@ -2,8 +2,10 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator
+from math import inf
 
-from .history import Client, History, Stay, Violation, name_of
+from .deadlines import HEAL_S
+from .history import Client, Entry, History, Stay, Violation, name_of
 from .holding import TRANSIT_S
 
 # A fault may cost a leaver's signature for as long as a split takes.
@@ -56,19 +58,28 @@ def detour(path: list[Stay], old: str, new: str) -> list[Stay]:
 
 
 def arrival_is_told(history: History, seen: Counter[str]) -> Iterator[Violation]:
-    """A client that joins while its node misses a device gets a gap, if it stays in that view to hear it."""
-    rolls = {
-        (keeper.node, roll["view"]): entry
-        for keeper, entry in reversed(history.keepers.lines)
-        for roll in (entry.rolls or {}).values()
-        if roll["missing"]
-    }
+    """A client that joins while its node misses a device gets a gap, if it stays in that view to hear it.
+
+    A first join has as long as a heal to meet the others. So a device that is as new as that, and that the view
+    itself does not name as missing, counts as away only after that time. Until then `gaps_are_told` covers it.
+    """
+    missed: dict[tuple[str, str], dict[str, Entry]] = defaultdict(dict)
+    for keeper, entry in history.keepers.lines:
+        for roll in (entry.rolls or {}).values():
+            for device in roll["missing"] or ():
+                missed[keeper.node, roll["view"]].setdefault(device, entry)
+    listed = {(each.view.group, name_of(member)): each.view.t for each in history.stays[::-1] for member in each.view.members}
     for stay in history.stays:
-        status = rolls.get((stay.client.node, stay.view.view))
-        if status and not stay.before and stay.deliveries and stay.deliveries[-1].t > max(status.t, stay.view.t) + TRANSIT_S:
-            seen["joins while some were away"] += 1
-            if "split" not in gaps_told(stay):
-                yield Violation(f"{stay.client.name} was not told who is away", [stay.view.line, status.line])
+        view = stay.view
+        if stay.before or not stay.deliveries:
+            continue
+        for device, status in missed[stay.client.node, view.view].items():
+            is_new = listed.get((view.group, device), inf) > view.t - HEAL_S and device not in (view.missing or ())
+            if stay.deliveries[-1].t > max(status.t, view.t) + (HEAL_S if is_new else 0) + TRANSIT_S:
+                seen["joins while some were away"] += 1
+                if "split" not in gaps_told(stay):
+                    yield Violation(f"{stay.client.name} was not told who is away", [view.line, status.line])
+                break
 
 
 def rejoining_is_told(history: History, seen: Counter[str]) -> Iterator[Violation]:

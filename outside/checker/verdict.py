@@ -47,11 +47,12 @@ RULES = (
     *(kept.kept_is_for_members, kept.receipts_are_true),
 )
 # What is left goes by the order of the record's lines alone, so a slow machine cannot break it.
+# The exception is `arrival_is_told`, which only picks by the clock the stays that are long enough to judge.
 TIMED = (
     *(naming.names_have_causes, outcomes.no_false_witness, holding.hold_ms, places.sites_are_found),
     *(overload.overload_is_refused, overload.priority_goes_first, conduct.away_is_not_slow),
     *(gaps.bare_returns_are_told, gaps.calm_causes_no_gap),
-    *(gaps.arrival_is_told, proofs.quiet_is_proved, values.caught_up_is_true),
+    *(proofs.quiet_is_proved, values.caught_up_is_true),
     *(deadlines.deadlines, deadlines.steady, deadlines.leaves_end, deadlines.stall_is_brief),
 )
 UNTIMED = tuple(rule for rule in RULES if rule not in TIMED)

@@ -20,6 +20,7 @@ class Client(asyncio.Protocol):
         self.open_sends = set()
         self.views = defaultdict(list)
         self.open_views = {}
+        self.delivered_at = {}  # the last time in each group
         self.statuses_owed = 0
         self.on_confirmed_leave = lambda group: None
         self.stalled = False
@@ -55,6 +56,8 @@ class Client(asyncio.Protocol):
         if event["event"] in ("view", "message"):
             seq = event["seq"] if "seq" in event else event["next_seq"] - 1
             self._positions[event["group"]] = {"after_view": event["view"], "after_seq": seq}
+        if event["event"] == "message":
+            self.delivered_at[event["group"]] = self._record.now()
         if event["event"] in ("outcome", "error"):
             self.open_sends.discard(event.get("ref"))
         elif event["event"] == "view":

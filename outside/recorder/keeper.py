@@ -23,6 +23,7 @@ class Keeper(asyncio.Protocol):
         self.claims: list[str] = []
         self.unanswered: dict[str, str] = {}  # the op of each ref
         self.stored: set[str] = set()  # refs
+        self.views_reported: set[str] = set()  # those of any group in which a status has named missing devices
         self.caught_up = False
         self.joined = False
         self.closed = False
@@ -51,6 +52,7 @@ class Keeper(asyncio.Protocol):
         if event["event"] == "status":
             rolls = {each["group"]: {field: each.get(field) for field in ROLL} for each in event["groups"]}
             rolls.pop(orders.GROUP, None)  # its joins are not among the lines that the rules about rolls read
+            self.views_reported |= {each["view"] for each in rolls.values() if each["missing"]}
             event = {"event": "status", "revoked": event["revoked"], "rolls": rolls}
         self._note("in", body=event)
         match event["event"]:

@@ -100,10 +100,10 @@ async def play(harrow, given):
             node.clients[0].request("join", group=group)
 
     traffic = Traffic(record, Random(random.random()), nodes, groups, given.rate, given.mixed)
-    tour = Tour(record, random, nodes, network)
     # It has draws of its own, so that it changes no seed's faults. The victim's values would go with it.
     sockets = {name: node.socket for name, node in nodes.items() if name != victim}
     keeping = Keeping(record, Random(f"keeping {given.seed}"), harrow, sockets)
+    tour = Tour(record, random, nodes, network, keeping)
     ordering = orders.Orders(record, Random(f"orders {given.seed}"), sockets)
     for node in nodes.values():
         node.on_lost_disk = [keeping.on_lost_disk, ordering.on_lost_disk]

@@ -6,6 +6,7 @@ from .network import between
 
 PATIENCE_S = 180  # only so that a hang ends
 TALK_S = 0.5
+HEARING_S = 1.2  # a little more than the rules allow for a gap to be read
 
 
 async def until(what, done):
@@ -18,11 +19,12 @@ async def until(what, done):
 
 
 class Tour:
-    def __init__(self, record, random, nodes, network):
+    def __init__(self, record, random, nodes, network, keeping):
         self._record = record
         self._random = random
         self._nodes = nodes
         self._network = network
+        self._keeping = keeping
 
     async def play(self):
         everyone = set(self._nodes)
@@ -34,6 +36,7 @@ class Tour:
         pairs = between(these, everyone - these)
         await self._network.cut(pairs)
         await self._settle("split", these, everyone - these)
+        await self._arrive(self._nodes[min((everyone - these) & self._keeping.keepers.keys())])
         await self._network.heal(pairs)
         await self._settle("heal", everyone)
 
@@ -58,6 +61,23 @@ class Tour:
         for client in clients:
             client.request("status")
         await until("every status", lambda: not any(each.statuses_owed for each in clients))
+
+    async def _arrive(self, node):
+        """A new client joins while some are away. It is replaced if its first view ends before it can be judged."""
+        self._record.add("episode", name="arrival")
+        while not await self._stays(await node.attach()):
+            pass
+
+    async def _stays(self, client):
+        views = client.views["all"]
+        await until("the newcomer's view", lambda: views)
+        await until(
+            "a status that names the absent",
+            lambda: len(views) > 1 or views[0] in self._keeping.keepers[client.node].views_reported,
+        )
+        heard_at = self._record.now() + HEARING_S
+        await until("a later delivery", lambda: len(views) > 1 or client.delivered_at.get("all", 0) > heard_at)
+        return len(views) == 1
 
     async def _settle(self, step, *sides):
         self._record.add("episode", name=step.replace(" ", "_"))

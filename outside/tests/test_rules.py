@@ -228,6 +228,15 @@ DOCTORED = {
     "a split without a gap": ("gaps_are_told", "not told", drop("gap v3 c")),
     "a merge without a gap": ("gaps_are_told", "not told", drop("gap v4 c")),
     "an arrival without a gap": ("arrival_is_told", "who is away", misreport("roll c2", view="v6")),
+    "a short stay without one": ("arrival_is_told", "who is away", misreport("roll c2", view="v6"), delay(-15, "m8 C")),
+    "a first join that never ends": ("arrival_is_told", "who is away", misreport("roll c2", view="v6", missing=["d"])),
+    "a newcomer that the view names": (
+        "arrival_is_told",
+        "who is away",
+        misreport("roll c2", view="v6", missing=["d"]),
+        change("v6 C", missing=["d"]),
+        delay(-15, "m8 C"),
+    ),
     "a return without a gap": ("rejoining_is_told", "no gap", change("join C", after_view="v4", after_seq=0)),
     "a gap at an exact return": (
         "rejoining_is_told",
@@ -334,6 +343,10 @@ class RulesTest(unittest.TestCase):
 
     def test_an_empty_disk_may_say_that_it_does_not_know_who_is_missing(self):
         self.assertEqual(objections(misreport("roll c2", missing=[], missing_complete=False)), {})
+
+    def test_a_first_join_that_is_under_way_needs_no_gap(self):
+        joining = misreport("roll c2", view="v6", missing=["d"])
+        self.assertNotIn("arrival_is_told", objections(joining, delay(-15, "m8 C")))
 
     def test_a_crash_excuses_a_member(self):
         stable = change("outcome m7", result="stable", missing=None)
