@@ -308,10 +308,7 @@ final class Partner {
 
   private long fetch(List<Partner> all, Topic topic, Function<Partner, Pull> pulls) {
     Pull pull = pulls.apply(this);
-    if (pull.mayAsk()) {
-      if (!context.mayAsk().test(neighbour.name())) {
-        return records.nowUs() + 100 * MS;
-      }
+    if (pull.mayAsk() && context.turns().mayAsk(records.group, neighbour.name())) {
       long serial = context.serials().getAsLong();
       // A second copy over a cheaper way costs less than waiting for a dearer one.
       List<Partner> rivals =

@@ -260,6 +260,10 @@ public final class Replica {
         trouble() == null && awaitsHungDisk ? "another member's disk is not answering" : trouble());
   }
 
+  boolean isFailing() {
+    return failure != null;
+  }
+
   long asksTo(String device) {
     return exchange.asksTo(device);
   }
@@ -351,7 +355,7 @@ public final class Replica {
 
   void beforeCommit() {
     kept.save();
-    if (failure == null && (bytes < 0 || records.hasChanged())) {
+    if (recovered || (failure == null && (bytes < 0 || records.hasChanged()))) {
       bytes = records.shelf.bytes();
     }
   }

@@ -1,5 +1,6 @@
 package harrow.store;
 
+import java.util.SequencedSet;
 import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.NEVER;
 
@@ -23,11 +24,8 @@ import org.jspecify.annotations.Nullable;
  * within {@link #transact}, and then {@link #advance}.
  */
 public final class Replicas {
-  /**
-   * Each open ask may hold a reply's pieces in memory, so a device has only so many over all
-   * groups.
-   */
-  private static final int MAX_ASKS_OF_DEVICE = 16;
+  /** So many groups that are due share a transaction, and so its syncs. */
+  private static final int GROUPS_IN_TRANSACTION = 64;
 
   /** A group that cannot even tell its neighbours of a failure tries again after this. */
   private static final long RETRY_US = 100 * MS;
@@ -66,7 +64,7 @@ public final class Replicas {
    *
    * @param device gives this device, which may take a wider credential at any time (G11)
    * @param serials gives rising numbers for messages and sessions
-   * @param mayAsk whether another ask may be opened with a device
+   * @param turns says whether another ask may be opened with a device
    */
   record Context(
       Supplier<Identity> device,
@@ -77,7 +75,7 @@ public final class Replicas {
       Consumer<String> warn,
       Consumer<Runnable> afterCommit,
       LongSupplier serials,
-      Predicate<String> mayAsk,
+      AskTurns turns,
       LongSupplier waitedUs) {
     Identity identity() {
       return device.get();
@@ -93,7 +91,7 @@ public final class Replicas {
           warn,
           afterCommit,
           serials,
-          mayAsk,
+          turns,
           waitedUs);
     }
   }
@@ -102,10 +100,6 @@ public final class Replicas {
   private final Map<String, Replica> byGroup = new LinkedHashMap<>();
   private final Map<String, Long> dueUs = new LinkedHashMap<>();
   private final Set<Replica> touched = new LinkedHashSet<>();
-
-  /** By device, the groups that may have an ask open with it, so that no count visits them all. */
-  private final Map<String, Set<Replica>> askers = new LinkedHashMap<>();
-
   private final List<Runnable> unsaid = new ArrayList<>();
   private final Caches caches = new Caches();
   private final FeedPager pager;
@@ -137,19 +131,13 @@ public final class Replicas {
             warn,
             unsaid::add,
             () -> ++lastSerial,
-            this::mayAsk,
+            new AskTurns(this::asksOpen),
             () -> waitedUs);
     pager = new FeedPager(limits.feedsInMemory(), touched::add);
   }
 
-  private boolean mayAsk(String device) {
-    Set<Replica> asking = askers.computeIfAbsent(device, _ -> new LinkedHashSet<>());
-    asking.removeIf(replica -> replica.asksTo(device) == 0);
-    if (asking.stream().mapToLong(replica -> replica.asksTo(device)).sum() >= MAX_ASKS_OF_DEVICE) {
-      return false;
-    }
-    asking.addAll(touched);
-    return true;
+  private long asksOpen(String group, String device) {
+    return byGroup.get(group) instanceof Replica replica ? replica.asksTo(device) : 0;
   }
 
   /** The groups for which anything was ever stored, each with the ids of its {@link Claims}. */
@@ -177,8 +165,7 @@ public final class Replicas {
     if (!tended) {
       byGroup.remove(group);
       dueUs.remove(group);
-      askers.values().forEach(asking -> asking.remove(replica));
-      askers.values().removeIf(Set::isEmpty);
+      context.turns.forget(group);
       pager.forget(replica);
     }
     return tended;
@@ -258,17 +245,41 @@ public final class Replicas {
   public long advance() {
     followFile();
     long nowUs = context.storage.nowUs();
-    List<String> due =
-        dueUs.entrySet().stream()
-            .filter(each -> each.getValue() <= nowUs)
-            .map(Map.Entry::getKey)
-            .toList();
-    for (String group : due) {
-      // Each has a transaction of its own, so that damage to one group's records stops no other.
-      if (transact(() -> dueUs.put(group, of(group).advance())).isPresent()) {
-        dueUs.put(group, nowUs + RETRY_US);
+    // Those whose turn it is to ask go first, or the last to ask would take it again.
+    SequencedSet<String> due = new LinkedHashSet<>(context.turns.takeDue());
+    dueUs.forEach((group, atUs) -> {
+      if (atUs <= nowUs) {
+        due.add(group);
       }
+    });
+    List<String> failing = due.stream().filter(this::isFailing).toList();
+    failing.forEach(due::remove);
+    while (!due.isEmpty()) {
+      advanceSome(due, nowUs);
     }
-    return dueUs.values().stream().mapToLong(Long::longValue).min().orElse(NEVER);
+    // Each has a transaction of its own, so that damage to one group's records stops no other.
+    failing.forEach(group -> advanceSome(new LinkedHashSet<>(List.of(group)), nowUs));
+    return context.turns.isAnyDue()
+        ? nowUs
+        : dueUs.values().stream().mapToLong(Long::longValue).min().orElse(NEVER);
+  }
+
+  private boolean isFailing(String group) {
+    return byGroup.get(group) instanceof Replica replica && replica.isFailing();
+  }
+
+  /** Takes as many from the front as one transaction has room for. */
+  private void advanceSome(SequencedSet<String> due, long nowUs) {
+    List<String> begun = new ArrayList<>();
+    Optional<String> failure =
+        transact(() -> {
+          while (!due.isEmpty() && begun.size() < GROUPS_IN_TRANSACTION) {
+            begun.add(due.removeFirst());
+            dueUs.put(begun.getLast(), of(begun.getLast()).advance());
+          }
+        });
+    if (failure.isPresent()) {
+      begun.forEach(group -> dueUs.put(group, nowUs + RETRY_US));
+    }
   }
 }

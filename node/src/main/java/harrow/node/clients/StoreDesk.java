@@ -178,9 +178,14 @@ final class StoreDesk implements Bulk.Listener {
   /** Ends all that belongs to clients which have left their groups. */
   void review(long nowUs) {
     this.nowUs = nowUs;
-    groups.forEach((group, at) ->
-        at.dismiss(session -> !switchboard.holds(session, group), "left the group first"));
-    if (!groups.isEmpty()) {
+    groups.keySet().forEach(group -> review(nowUs, group));
+  }
+
+  /** The same for one group. */
+  void review(long nowUs, String group) {
+    this.nowUs = nowUs;
+    if (groups.get(group) instanceof GroupStore at) {
+      at.dismiss(session -> !switchboard.holds(session, group), "left the group first");
       wake();
     }
   }

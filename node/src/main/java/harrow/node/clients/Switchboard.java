@@ -195,7 +195,9 @@ public final class Switchboard {
 
   private void join(long nowUs, Session session, Request.Join request) {
     String group = request.group();
-    reviewStore(nowUs);
+    if (store != null) {
+      store.review(nowUs, group);
+    }
     Seat seat = seat(group);
     if (shutdown.hasBegun() || seat.holds(session)) {
       String reason = shutdown.hasBegun() ? STOPPING : "this client has already joined " + group;
@@ -309,12 +311,6 @@ public final class Switchboard {
     return store == null ? outcome : store.onOutcome(outcome);
   }
 
-  private void reviewStore(long nowUs) {
-    if (store != null) {
-      store.review(nowUs);
-    }
-  }
-
   private void resign(long nowUs, Session session, Request.Resign request) {
     String group = request.group();
     if (hasStopped()) {
@@ -413,7 +409,9 @@ public final class Switchboard {
   }
 
   private void tendSeats(long nowUs) {
-    reviewStore(nowUs);
+    if (store != null) {
+      store.review(nowUs);
+    }
     tendAtUs = Long.MAX_VALUE;
     for (Seat seat : seats.values()) {
       long nextUs = seat.tend(nowUs);

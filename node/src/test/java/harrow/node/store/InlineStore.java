@@ -1,5 +1,8 @@
 package harrow.node.store;
 
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import harrow.crypto.Entropy;
 import harrow.crypto.Identity;
 import harrow.node.clients.Store;
@@ -31,6 +34,10 @@ public final class InlineStore implements Store, AutoCloseable {
   public Fault fault = Fault.NONE;
   public boolean hangs;
   public long wallErrorUs;
+  int transactions;
+
+  /** A group whose records cannot be read. */
+  String damaged = "";
 
   /** It hangs as in a sync, when the work can no longer be cancelled. */
   public boolean answersNothing;
@@ -62,6 +69,7 @@ public final class InlineStore implements Store, AutoCloseable {
   private final class Faulty implements Storage {
     @Override
     public void commit() {
+      transactions++;
       boolean writes = storage.database.isWriting();
       if (writes && fault == Fault.FULL) {
         throw new StorageFailure(fault.name(), null);
@@ -102,7 +110,23 @@ public final class InlineStore implements Store, AutoCloseable {
 
     @Override
     public GroupStorage of(String group) {
-      return storage.of(group);
+      GroupStorage sound = storage.of(group);
+      InvocationHandler reads =
+          (_, method, arguments) -> {
+            if (group.equals(damaged) && method.getName().equals("nextDueUs")) {
+              throw new StorageFailure("damaged", null);
+            }
+            try {
+              return method.invoke(sound, arguments);
+            } catch (InvocationTargetException e) {
+              throw e.getCause();
+            }
+          };
+      return damaged.isEmpty()
+          ? sound
+          : (GroupStorage)
+              Proxy.newProxyInstance(
+                  getClass().getClassLoader(), new Class<?>[] {GroupStorage.class}, reads);
     }
 
     @Override

@@ -39,6 +39,9 @@ public final class BulkLinks implements Service, Bulk {
   /** The tree can change within a view, so it is looked at this often while the node is awake. */
   private static final long REVIEW_US = 100 * MS;
 
+  /** In hundreds of groups each is looked at less often, so that all cost no more than a hundred. */
+  private static final long REVIEW_US_FOR_GROUP = MS;
+
   /** A hostile peer could name groups without end, so a run takes its word for only so many. */
   private static final int MAX_FORGOTTEN_GROUPS = 64;
 
@@ -51,6 +54,7 @@ public final class BulkLinks implements Service, Bulk {
     @Nullable List<Neighbour> reported;
     List<Link> reportedBranches = List.of();
     long reportedView;
+    long reviewedView;
     long reviewUs;
 
     Opened(Group group) {
@@ -315,6 +319,7 @@ public final class BulkLinks implements Service, Bulk {
         Lanes.closeIf(
             open.lanes, link -> laneTo(open, link).guest || open.detours.contains(link.name()));
       } else if (allLanes.isAnyBusy(open.lanes)
+          || open.group.viewId() != open.reviewedView
           || station.nowUs() >= Math.min(open.reviewUs, open.dueUs())) {
         review(open);
       }
@@ -327,7 +332,8 @@ public final class BulkLinks implements Service, Bulk {
   }
 
   private void review(Opened open) {
-    open.reviewUs = station.nowUs() + REVIEW_US;
+    open.reviewUs = station.nowUs() + Math.max(REVIEW_US, opened.size() * REVIEW_US_FOR_GROUP);
+    open.reviewedView = open.group.viewId();
     List<Link> branches = open.group.neighbours();
     List<Link> wanted = new ArrayList<>(branches);
     if (!open.detours.isEmpty()) {
