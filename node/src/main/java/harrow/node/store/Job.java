@@ -3,14 +3,15 @@ package harrow.node.store;
 import harrow.node.clients.Store;
 import harrow.store.Refusal;
 import harrow.store.Replicas;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One piece of work for the store, and what is to be done with its answer. */
@@ -50,27 +51,44 @@ public final class Job<T> implements Store.Ticket {
    */
   public static void runAll(
       Replicas replicas, List<Job<?>> batch, Consumer<Consumer<Replicas.Outputs>> answers) {
-    transact(replicas, batch.stream().filter(job -> job.writes).toList(), answers);
-    batch.stream()
-        .filter(job -> !job.writes)
-        .forEach(job -> transact(replicas, List.of(job), answers));
+    runAll(replicas, new ArrayDeque<>(batch)::poll, answers);
   }
 
-  /** A failure undoes the jobs up to the one that met it. Those behind it get a new transaction. */
-  private static void transact(
-      Replicas replicas, List<Job<?>> batch, Consumer<Consumer<Replicas.Outputs>> answers) {
-    Iterator<Job<?>> waiting = batch.iterator();
-    while (waiting.hasNext()) {
-      List<Job<?>> begun = new ArrayList<>();
-      Optional<String> failure =
-          replicas.transact(() -> {
-            while (waiting.hasNext()) {
-              begun.add(waiting.next());
-              begun.getLast().run(replicas);
-            }
-          });
-      begun.forEach(job -> answers.accept(job.answer(failure, replicas.isInDoubt())));
+  /** The same for all that {@code batch} gives until it gives null. */
+  static void runAll(
+      Replicas replicas,
+      Supplier<@Nullable Job<?>> batch,
+      Consumer<Consumer<Replicas.Outputs>> answers) {
+    List<Job<?>> reads = new ArrayList<>();
+    Supplier<@Nullable Job<?>> writes =
+        () -> {
+          Job<?> next = batch.get();
+          for (; next != null && !next.writes; next = batch.get()) {
+            reads.add(next);
+          }
+          return next;
+        };
+    // A failure undoes the jobs up to the one that met it. Those behind it get a new transaction.
+    while (writes.get() instanceof Job<?> first) {
+      transact(replicas, first, writes, answers);
     }
+    reads.forEach(read -> transact(replicas, read, () -> null, answers));
+  }
+
+  private static void transact(
+      Replicas replicas,
+      Job<?> first,
+      Supplier<@Nullable Job<?>> more,
+      Consumer<Consumer<Replicas.Outputs>> answers) {
+    List<Job<?>> begun = new ArrayList<>();
+    Optional<String> failure =
+        replicas.transact(() -> {
+          for (Job<?> job = first; job != null; job = more.get()) {
+            begun.add(job);
+            job.run(replicas);
+          }
+        });
+    begun.forEach(job -> answers.accept(job.answer(failure, replicas.isInDoubt())));
   }
 
   private void run(Replicas replicas) {

@@ -1,5 +1,6 @@
 package harrow.node.store;
 
+import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.station.Agenda.SECOND;
 
@@ -11,9 +12,7 @@ import harrow.store.Replicas;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
@@ -34,13 +33,14 @@ public final class StoreThread implements Store, AutoCloseable {
   private static final int MAX_BATCH = 1024;
 
   /**
-   * A transaction takes one job for each so much time that the last commit took, and at least a few
-   * dozen. A job's own work is about five times this, so a busy thread spends a sixth of its time
-   * on syncs. If it took all of a client's open sends, the disk and the network would work in turn.
+   * A transaction works for so many times as long as the last commit took, so a busy thread spends
+   * a fifth of its time on syncs. If it took all of a client's open sends, the disk, the network
+   * and the other members would work in turn.
    */
-  private static final long JOB_US = 6;
+  private static final int WORK_FOR_COMMIT = 4;
 
-  private static final int LEAST_BATCH = 64;
+  /** Even a commit that syncs nothing takes a quarter of this. */
+  private static final long LEAST_WORK_US = 2 * MS;
 
   private static final long KEEP_TIME_US = 600 * SECOND;
 
@@ -159,9 +159,7 @@ public final class StoreThread implements Store, AutoCloseable {
       while (!closed || !jobs.isEmpty()) {
         long waitUs = Math.max(0, Math.clamp(dueUs, 0, keepTimeUs) - storage.nowUs());
         if (jobs.poll(waitUs, TimeUnit.MICROSECONDS) instanceof Job<?> first) {
-          List<Job<?>> batch = new ArrayList<>(List.of(first));
-          jobs.drainTo(batch, Math.clamp(storage.commitUs() / JOB_US, LEAST_BATCH, MAX_BATCH));
-          Job.runAll(replicas, batch, answers::add);
+          Job.runAll(replicas, new Batch(first, storage)::next, answers::add);
           wakeIfNeeded();
         }
         dueUs = replicas.advance();
@@ -179,6 +177,27 @@ public final class StoreThread implements Store, AutoCloseable {
         throw new IllegalStateException("the store's thread has failed", e);
       });
       wakeIfNeeded();
+    }
+  }
+
+  /** Takes each job from the queue only when the one before it is done. */
+  private final class Batch {
+    private final Job<?> first;
+    private final SqliteStorage storage;
+    private final long endUs;
+    private int asked;
+
+    Batch(Job<?> first, SqliteStorage storage) {
+      this.first = first;
+      this.storage = storage;
+      endUs = storage.nowUs() + Math.max(LEAST_WORK_US, WORK_FOR_COMMIT * storage.commitUs());
+    }
+
+    @Nullable Job<?> next() {
+      if (asked++ == 0) {
+        return first;
+      }
+      return asked <= MAX_BATCH && storage.nowUs() <= endUs ? jobs.poll() : null;
     }
   }
 

@@ -1,8 +1,5 @@
 package harrow.node.store;
 
-import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
 import harrow.crypto.Entropy;
 import harrow.crypto.Identity;
 import harrow.node.clients.Store;
@@ -11,6 +8,9 @@ import harrow.store.Limits;
 import harrow.store.Replicas;
 import harrow.store.Storage;
 import harrow.store.StorageFailure;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

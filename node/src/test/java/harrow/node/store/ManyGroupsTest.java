@@ -25,7 +25,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Bo lacks one of Ana's values in each of many groups. */
 class ManyGroupsTest {
-  private static final List<String> GROUPS = IntStream.range(0, 320).mapToObj(i -> "g" + i).toList();
+  private static final List<String> GROUPS =
+      IntStream.range(0, 320).mapToObj(i -> "g" + i).toList();
   private static final long STEP_US = MS;
 
   private long nowUs;

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,6 +49,32 @@ class StoreThreadTest {
                 new Answer<>("before", "full", false),
                 new Answer<>(null, "full", false),
                 new Answer<>("behind", null, false)));
+  }
+
+  /** The first ten take a millisecond each. */
+  @Test
+  void aLongQueueIsAnsweredInPartsAndNoneIsLost(@TempDir Path state) throws Exception {
+    Entropy entropy = Entropy.seeded(1);
+    Identity ana = CertificateAuthority.create(entropy).issue("ana", List.of("ops"), entropy);
+    CompletableFuture<MachineTime> time = new CompletableFuture<>();
+    AtomicLong nowUs = new AtomicLong();
+    Semaphore woken = new Semaphore(0);
+    List<Boolean> followedAnAnswer = new ArrayList<>();
+    try (StoreThread store = new StoreThread(state, ana, time::join, woken::release, _ -> {})) {
+      for (int i = 0; i < 3000; i++) {
+        long takesUs = i < 10 ? 1000 : 0;
+        store.write(
+            _ -> nowUs.addAndGet(takesUs) > 0 && woken.availablePermits() > 0,
+            answer -> followedAnAnswer.add(answer.value()));
+      }
+      time.complete(MachineTime.of(nowUs::get, 0));
+      CompletableFuture<Boolean> last = new CompletableFuture<>();
+      store.read(_ -> last.complete(true), _ -> {});
+      last.join();
+      store.poll(new Deferred(_ -> {}));
+    }
+    assertThat(followedAnAnswer).hasSize(3000);
+    assertThat(followedAnAnswer.indexOf(true)).isBetween(1, 9);
   }
 
   @Test

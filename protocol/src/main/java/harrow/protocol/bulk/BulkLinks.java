@@ -39,7 +39,9 @@ public final class BulkLinks implements Service, Bulk {
   /** The tree can change within a view, so it is looked at this often while the node is awake. */
   private static final long REVIEW_US = 100 * MS;
 
-  /** In hundreds of groups each is looked at less often, so that all cost no more than a hundred. */
+  /**
+   * In hundreds of groups each is looked at less often, so that all cost no more than a hundred.
+   */
   private static final long REVIEW_US_FOR_GROUP = MS;
 
   /** A hostile peer could name groups without end, so a run takes its word for only so many. */
