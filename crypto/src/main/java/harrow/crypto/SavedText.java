@@ -65,7 +65,7 @@ public final class SavedText {
         .replaceAll(found -> "<" + Character.getName(found.group().codePointAt(0)) + ">");
   }
 
-  static String reason(IOException e) {
+  public static String reason(IOException e) {
     return switch (e) {
       case NoSuchFileException _ -> "no such file";
       case AccessDeniedException _ -> "permission denied";

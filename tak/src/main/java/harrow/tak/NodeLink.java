@@ -108,6 +108,11 @@ final class NodeLink implements SharedMap.Group, AutoCloseable {
     };
   }
 
+  @Override
+  public String device() {
+    return client().node();
+  }
+
   /** At a priority of their own, positions neither wait for the disk nor crowd anything out. */
   @Override
   public CompletableFuture<?> send(String xml) {

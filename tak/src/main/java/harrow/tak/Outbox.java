@@ -1,5 +1,7 @@
 package harrow.tak;
 
+import harrow.client.Stamp;
+import org.jspecify.annotations.Nullable;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,7 +17,7 @@ import java.util.function.LongSupplier;
  * The markers, deletions and chat that the node has yet to save. TAK has no acknowledgements, so a
  * client never repeats one: each is tried until it is saved or stale, and its sender is told of any
  * trouble. A deletion is tried even then, since its marker would stay. Chat is saved in order, and
- * so are the changes of each marker.
+ * so are the changes of each marker. Each is in {@link Unsaved} too, for the next run to go on with.
  */
 final class Outbox {
   /** Overflow refuses the new event. */
@@ -32,9 +34,12 @@ final class Outbox {
   private static final long FIRST_RETRY_MS = 1000;
   private static final long LONGEST_RETRY_MS = 30_000;
 
-  /** Hands an event to the node. The future completes on the server's thread. */
+  /**
+   * Hands an event to the node. The future completes on the server's thread. Only an event of an
+   * earlier run has a {@linkplain Unsaved.Found floor}.
+   */
   interface Saver {
-    CompletableFuture<?> save(Cot event, Duration left);
+    CompletableFuture<?> save(Cot event, Duration left, @Nullable Stamp floor);
   }
 
   private static final class Item {
@@ -53,6 +58,8 @@ final class Outbox {
     long restMs;
     boolean isAtNode;
     boolean hasWarned;
+    boolean isOnDisk;
+    @Nullable Stamp floor;
 
     /**
      * Whether its sender has since been given another event of that uid, and so needs this back.
@@ -78,6 +85,7 @@ final class Outbox {
 
   private final LongSupplier nowMs;
   private final Saver saver;
+  private @Nullable Unsaved disk;
   private long serial;
   private long bytes;
   private int atNode;
@@ -87,8 +95,24 @@ final class Outbox {
     this.saver = saver;
   }
 
+  /** Takes up what an earlier run has left. It comes before any client's event. */
+  void resume(Unsaved from, NavigableMap<Long, Unsaved.Found> left, Source log) {
+    disk = from;
+    long now = nowMs.getAsLong();
+    for (Map.Entry<Long, Unsaved.Found> each : left.entrySet()) {
+      Unsaved.Found found = each.getValue();
+      serial = each.getKey();
+      Item item = new Item(serial, found.event(), log, now, now + found.left().toMillis());
+      item.isOnDisk = true;
+      item.floor = found.floor();
+      item.trouble = "the server was not running";
+      enter(item);
+    }
+    tick();
+  }
+
   /** The future completes once the event has had its first try, or has waited too long for it. */
-  CompletableFuture<Void> add(Cot event, Source source, Duration lifetime) {
+  CompletableFuture<Void> add(Cot event, Source source, Duration lifetime, Stamp floor) {
     if (bytes >= MAX_BYTES) {
       source.tell(nameOf(event) + " was not shared: too much is waiting for the node.");
       return CompletableFuture.completedFuture(null);
@@ -96,17 +120,22 @@ final class Outbox {
     Item item =
         new Item(
             ++serial, event, source, nowMs.getAsLong(), nowMs.getAsLong() + lifetime.toMillis());
-    List<Item> same = lanes.computeIfAbsent(laneOf(event), _ -> new ArrayList<>());
-    same.add(item);
-    bytes += bytesOf(item);
+    item.isOnDisk = disk != null && disk.add(item.serial, event, lifetime, floor);
+    enter(item);
     CompletableFuture<Void> all = CompletableFuture.allOf(settled(source), item.settled);
     unsettled.put(source, all);
     var _ = all.thenRun(() -> unsettled.remove(source, all));
+    launch();
+    return item.tried;
+  }
+
+  private void enter(Item item) {
+    List<Item> same = lanes.computeIfAbsent(laneOf(item.event), _ -> new ArrayList<>());
+    same.add(item);
+    bytes += bytesOf(item);
     if (same.size() == 1) {
       ready.put(item.serial, item);
-      launch();
     }
-    return item.tried;
   }
 
   /** Completes once each of its events so far is saved, or it has been told that one is not. */
@@ -142,11 +171,16 @@ final class Outbox {
     for (Item item : items()) {
       if (!item.isAtNode && now >= item.untilMs && item.event.kind() != Cot.Kind.DELETION) {
         giveUp(item);
-      } else if (!item.hasWarned && now >= item.sinceMs + QUIET_MS) {
+      } else if (!item.hasWarned && now >= item.sinceMs + (item.isOnDisk ? QUIET_MS : 0)) {
         item.hasWarned = true;
         item.source.tell(
-            "%s is not shared yet: %s. It will be tried again. If you are disconnected before you hear that it is shared, send it again."
-                .formatted(nameOf(item.event), item.trouble));
+            "%s is not shared yet: %s. %s"
+                .formatted(
+                    nameOf(item.event),
+                    item.trouble,
+                    secure(item)
+                        ? "The server has it on disk, and will try again."
+                        : "It will be tried again. If you are disconnected before you hear that it is shared, send it again."));
         item.settled.complete(null);
         item.tried.complete(null);
       }
@@ -166,9 +200,15 @@ final class Outbox {
     for (Item item : items()) {
       item.source.tell(
           nameOf(item.event)
-              + " may not have been shared, and the server is stopping. Send it again.");
+              + " may not have been shared, and the server is stopping. "
+              + (secure(item) ? "It will try again at its next start." : "Send it again."));
     }
     return size();
+  }
+
+  /** Returns whether nothing but the loss of this machine's disk can lose it now. */
+  private boolean secure(Item item) {
+    return item.isOnDisk && disk != null && disk.sync(item.serial);
   }
 
   private List<Item> items() {
@@ -190,7 +230,7 @@ final class Outbox {
               : Duration.ofMillis(Math.max(1, item.untilMs - nowMs.getAsLong()));
       var _ =
           saver
-              .save(item.event, left)
+              .save(item.event, left, item.floor)
               .whenComplete((_, failure) -> {
                 item.isAtNode = false;
                 atNode--;
@@ -229,6 +269,9 @@ final class Outbox {
     List<Item> same = Objects.requireNonNull(lanes.get(laneOf(item.event)));
     same.remove(item);
     ready.remove(item.serial);
+    if (disk != null) {
+      disk.remove(item.serial);
+    }
     bytes -= bytesOf(item);
     if (same.isEmpty()) {
       lanes.remove(laneOf(item.event));

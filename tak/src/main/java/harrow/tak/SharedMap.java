@@ -1,5 +1,8 @@
 package harrow.tak;
 
+import java.time.Instant;
+import java.util.HashSet;
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import harrow.client.Event;
@@ -28,6 +31,9 @@ final class SharedMap {
 
   /** The group, as far as it is written to. Its futures complete on the server's thread. */
   interface Group {
+    /** The name of the node's device. */
+    String device();
+
     /** The future completes after this node's own delivery of it, if there is to be one. */
     CompletableFuture<?> send(String xml);
 
@@ -49,6 +55,12 @@ final class SharedMap {
   /** The positions that have been shown here, and may yet come back from the group. */
   private final Map<String, Integer> inFlight = new HashMap<>();
 
+  /** The markers whose highest stamp is another device's. */
+  private final Set<String> changedElsewhere = new HashSet<>();
+
+  /** It completes once the node has told all the markers that it can get. */
+  private final CompletableFuture<Void> informed = new CompletableFuture<>();
+
   private boolean hasOldChat;
 
   SharedMap(Picture picture, Group group, Duration keep, LongSupplier nowMs, Consumer<String> log) {
@@ -62,7 +74,9 @@ final class SharedMap {
   /** Takes a client's event. The future completes when the node has dealt with it, or cannot. */
   CompletableFuture<?> share(Cot event, Source source) {
     if (event.kind() != Kind.POSITION) {
-      return outbox.add(event, source, event.kind() == Kind.CHAT ? keep : event.lifetime());
+      Stamp now = Stamp.at(Instant.now());
+      Stamp floor = stamps.get(event.uid()) instanceof Stamp held && held.isAfter(now) ? held : now;
+      return outbox.add(event, source, event.kind() == Kind.CHAT ? keep : event.lifetime(), floor);
     }
     picture.show(event, source, event.lifetime());
     inFlight.merge(event.xml(), 1, Integer::sum);
@@ -72,14 +86,27 @@ final class SharedMap {
             inFlight.computeIfPresent(event.xml(), (_, count) -> count > 1 ? count - 1 : null));
   }
 
-  private CompletableFuture<?> save(Cot event, Duration left) {
+  private CompletableFuture<?> save(Cot event, Duration left, @Nullable Stamp floor) {
     if (event.kind() == Kind.CHAT) {
       return group.keep(event.xml(), left).thenRun(() -> show(event, left));
     }
+    // A put gets a new stamp, so it would undo what others did while this server was down.
+    return floor == null
+        ? put(event, left)
+        : informed.thenCompose(_ -> isOutdated(event.uid(), floor) ? informed : put(event, left));
+  }
+
+  private boolean isOutdated(String uid, Stamp floor) {
+    return changedElsewhere.contains(uid)
+        && stamps.get(uid) instanceof Stamp held
+        && held.isAfter(floor);
+  }
+
+  private CompletableFuture<Void> put(Cot event, Duration left) {
     return group
         .put(KEY_PREFIX + event.uid(), event.xml(), left)
         .thenAccept(stamp -> {
-          if (wins(event.uid(), stamp)) {
+          if (wins(event.uid(), stamp, group.device())) {
             show(event, left);
           }
         });
@@ -92,11 +119,12 @@ final class SharedMap {
     }
   }
 
-  private boolean wins(String uid, Stamp stamp) {
+  private boolean wins(String uid, Stamp stamp, String author) {
     if (stamps.get(uid) instanceof Stamp held && !stamp.isAfter(held)) {
       return false;
     }
     stamps.put(uid, stamp);
+    var _ = author.equals(group.device()) ? changedElsewhere.remove(uid) : changedElsewhere.add(uid);
     return true;
   }
 
@@ -113,18 +141,20 @@ final class SharedMap {
       case StoreEvent.Live(Event.Message _, Value value) -> on(value);
       case StoreEvent.Dropped(String _, String key, Stamp stamp) ->
           uidOf(key).ifPresent(uid -> stamps.remove(uid, stamp));
-      case StoreEvent.Failed(String _, String reason) ->
-          log.accept("markers may be missing: " + reason);
+      case StoreEvent.Failed(String _, String reason) -> {
+        log.accept("markers may be missing: " + reason);
+        informed.complete(null);
+      }
+      case StoreEvent.CaughtUp _ -> informed.complete(null);
       case StoreEvent.SnapshotBegin _,
           StoreEvent.SnapshotEnd _,
-          StoreEvent.CaughtUp _,
           StoreEvent.Conflict _ -> {}
     }
   }
 
   private void on(Value value) {
     uidOf(value.key())
-        .filter(uid -> wins(uid, value.stamp()))
+        .filter(uid -> wins(uid, value.stamp(), value.author()))
         .ifPresent(uid -> {
           boolean isOver =
               value.cleared() || value.expiresIn().filter(Duration::isZero).isPresent();

@@ -1,5 +1,6 @@
 package harrow.tak;
 
+import harrow.crypto.SavedText;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -67,6 +68,31 @@ public final class TakServer implements AutoCloseable {
     return this;
   }
 
+  /**
+   * Goes on with what an earlier run had yet to share, which it finds in that directory. It comes
+   * between {@link #join} and {@link #listen}.
+   */
+  public void resume(Path directory) throws IOException {
+    try {
+      // Only the device that may have saved a line of chat knows its token.
+      Unsaved disk = Unsaved.open(directory.resolve(node.device()), System::currentTimeMillis, log);
+      loop.terminationFuture().addListener(_ -> disk.close());
+      var found = disk.read();
+      if (!found.isEmpty()) {
+        log.accept("markers or chat that the last run had yet to share: " + found.size());
+      }
+      loop.execute(() ->
+          map.outbox.resume(
+              disk,
+              found,
+              notice ->
+                  log.accept("for a client of the last run: " + notice.replaceAll("\\p{C}", " "))));
+    } catch (IOException e) {
+      throw new IOException(
+          "cannot use %s: %s; give --state".formatted(directory, SavedText.reason(e)), e);
+    }
+  }
+
   /** Returns the port. */
   public int listen(InetSocketAddress address, Doorway doorway) throws IOException {
     every(
@@ -126,16 +152,16 @@ public final class TakServer implements AutoCloseable {
     while (ask(map.outbox::size) > 0 && nowMs() < endMs) {
       Thread.sleep(GATHER_MS);
     }
-    int lost = ask(this::abandon);
-    if (lost > 0) {
-      log.accept("stopping with markers or chat that the node has not saved: " + lost);
+    int left = ask(this::abandon);
+    if (left > 0) {
+      log.accept("stopping with markers or chat that the node has not saved: " + left);
     }
   }
 
   private int abandon() {
-    int lost = map.outbox.abandon();
+    int left = map.outbox.abandon();
     List.copyOf(connections).forEach(Connection::write);
-    return lost;
+    return left;
   }
 
   private int ask(Supplier<Integer> count) {

@@ -1,5 +1,11 @@
 package harrow.tak;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
 import static harrow.tak.Events.parse;
 import static harrow.tak.Events.xml;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -33,9 +39,11 @@ class SharedMapTest implements SharedMap.Group {
 
   private long nowMs;
   private final Queue<CompletableFuture<Stamp>> asked = new ArrayDeque<>();
-  private final Picture picture = new Picture(() -> nowMs, () -> {});
-  private final SharedMap map =
-      new SharedMap(picture, this, Duration.ofHours(1), () -> nowMs, _ -> {});
+  private final List<String> log = new ArrayList<>();
+  @TempDir private Path directory;
+  @AutoClose private Unsaved disk;
+  private Picture picture;
+  private SharedMap map;
   private final Phone ana = new Phone();
   private final Phone bo = new Phone();
 
@@ -81,6 +89,70 @@ class SharedMapTest implements SharedMap.Group {
       }
       return text.toString();
     }
+  }
+
+  @BeforeEach
+  void start() throws IOException {
+    picture = new Picture(() -> nowMs, () -> {});
+    map = new SharedMap(picture, this, Duration.ofHours(1), () -> nowMs, _ -> {});
+    disk = Unsaved.open(directory, () -> nowMs, log::add);
+    map.outbox.resume(disk, disk.read(), log::add);
+  }
+
+  private void killAndStart() throws IOException {
+    disk.close();
+    asked.clear();
+    start();
+  }
+
+  @Test
+  void aKilledServerSharesWhatItHadReadInItsOrderAndOnlyOnce() throws Malformed, IOException {
+    String chat = xml("1", "b-t-f", "h-e", "gö\nnow");
+    new Wire().send(OPEN + chat + CLOSED);
+    killAndStart();
+    map.on(new StoreEvent.CaughtUp("ops"));
+    for (int stamp = 1; stamp <= 3; stamp++) {
+      asked.remove().complete(new Stamp("" + stamp));
+    }
+    assertThat(bo.news()).containsExactly(chat, CLOSED);
+
+    killAndStart();
+    assertThat(map.outbox.size()).isZero();
+  }
+
+  @Test
+  void whatItHadReadUndoesOnlyChangesThatAreOlder() throws Malformed, IOException {
+    ana.send(OPEN);
+    killAndStart();
+    told(Stamp.at(Instant.now().minusSeconds(3600)).text(), CLOSED);
+    map.on(new StoreEvent.CaughtUp("ops"));
+    assertThat(asked).hasSize(1);
+
+    killAndStart();
+    told(Stamp.at(Instant.now().plusSeconds(60)).text(), CLOSED);
+    map.on(new StoreEvent.CaughtUp("ops"));
+    assertThat(asked).isEmpty();
+    assertThat(map.outbox.size()).isZero();
+  }
+
+  @Test
+  void whatWentStaleOrWasCutShortMeanwhileIsLogged() throws Malformed, IOException {
+    ana.send(OPEN);
+    Files.writeString(directory.resolve("1/2.cot"), "1\n0\n60000\n0\n<event");
+    nowMs += 60_000;
+    killAndStart();
+
+    assertThat(String.join("\n", log)).contains("2.cot was cut short", "ford went stale");
+    assertThat(map.outbox.size()).isZero();
+  }
+
+  @Test
+  void aSenderIsWarnedAtOnceIfTheServersOwnDiskFails() throws Malformed, IOException {
+    Files.move(directory.resolve("1"), directory.resolve("gone"));
+    ana.send(OPEN);
+    pass(1000);
+
+    assertThat(ana.notices).singleElement().asString().contains("send it again");
   }
 
   @Test
@@ -271,6 +343,11 @@ class SharedMapTest implements SharedMap.Group {
         cleared,
         new Payload.Text(xml),
         Optional.of(Duration.ofSeconds(seconds)));
+  }
+
+  @Override
+  public String device() {
+    return "hq";
   }
 
   @Override

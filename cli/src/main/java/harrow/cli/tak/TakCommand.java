@@ -55,7 +55,7 @@ public final class TakCommand implements Callable<Integer> {
       paramLabel = "DIR",
       scope = ScopeType.INHERIT,
       description =
-          "Holds each group's invitations and their authority. Default: ~/.local/state/harrow-tak.")
+          "Holds each group's invitations, their authority, and what the node has yet to save. Default: ~/.local/state/harrow-tak.")
   private Path state = DefaultPaths.stateHome().resolve("harrow-tak");
 
   @Option(
@@ -85,6 +85,7 @@ public final class TakCommand implements Callable<Integer> {
             return server.join(socket);
           },
           log);
+      server.resume(state.resolve(group()).resolve("unsaved"));
       int port = server.listen(address, doorway);
       Runtime.getRuntime().addShutdownHook(new Thread(() -> finish(server, log), "termination"));
       log.println(

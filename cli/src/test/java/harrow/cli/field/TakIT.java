@@ -104,8 +104,10 @@ class TakIT {
           .doesNotContain("a-f-G-U-C");
 
       field.isolate(field.ben);
-      bensServer.kill();
       field.ben.node.kill();
+      scout.type("marker well dry\nchat unsaved\nposition scout last\n");
+      medic.shows("scout last");
+      bensServer.kill();
       field.ben.startNode();
       serve(field.ben);
       Job newcomer = client(field.ben, LOCAL);
@@ -115,6 +117,8 @@ class TakIT {
               "depot full",
               "slide big",
               "camp new",
+              "well dry",
+              "chat unsaved",
               "chat hello",
               "chat from-hq",
               "chat from-valley",
