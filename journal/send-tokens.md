@@ -5,11 +5,26 @@ Adding `key` still gave 14 and 16, since a replacement is a message too. Reading
 
 | option | for | against |
 | --- | --- | --- |
-| **A private note, in the message's transaction** (chosen) | No format changes, so every earlier store opens as it did. No further sync and nothing on the wire. It outlasts the message. | An empty or old disk forgets it. |
+| A private note, in the message's transaction | No format changes, so every earlier store opens as it did. No further sync and nothing on the wire. It outlasts the message. | An empty or old disk forgets it. |
 | The token inside the signed message | A node that fetches its own messages back learns their tokens. | A new stored form, and more bytes at every member. It ends with the message, so the note is needed as well. It helps only while a holder is in reach, and a node cannot tell an old disk from a restart, so every first send would have to wait for company. |
 | Receivers drop repeats by token | It works after a lost disk. | The two copies have different ids and receipts, and a different payload cannot be refused. |
 
-Only the first was built. The manual says what it does not cover, and `TokensTest` pins that.
+At first only the note was built, and a tester then delivered an order twice from an emptied disk. Now all three are, since each covers a case that the others leave:
+
+| the first copy is | what stops the second | test, which failed without it |
+| --- | --- | --- |
+| on this disk, or was | the note | `OnceTest.twoClientsThatRaceShareOneMessage` |
+| at a member of the view | the hash in the message, and a wait for the view's echo | `anEmptiedDiskCatchesUpBeforeItAnswers` |
+| at a device that is away | that recipient's own note | `oneThatCanAskNobodySaysSo…` |
+| expired everywhere | the same; the author sees numbers in its own feed that it never had | `aTokenWhoseMessageHasExpiredEverywhere…` |
+
+It costs 8 bytes a message, two more notes at each member, and the short form of a fetched run.
+
+- **A recipient cannot drop a live copy.** A view's messages have no holes, and the loop never waits for the disk. So the author keeps a doubtful send out of the view, and recipients drop it when they fetch it. They still hold and forward it, since another device may have neither copy.
+- **Waiting for everybody was rejected.** No start can tell an old disk from its own, so every restart during a split would stop all orders. The send goes on and says `may_repeat`.
+- **A recipient's note must not decide alone.** It outlives the token at a node that was switched off, and would then hide next Monday's order under `monday:1`. The two messages' signed times decide.
+- **A first copy whose file never came hides nothing,** or the lost disk would take the file with it.
+- **Keyed repeats still come twice (B2080).** A repeat replaces its first, by a tombstone if need be. Hiding it would leave a reader that had yet to get the first with neither. Mending it needs each reader's own record of tokens.
 
 **Details that were not obvious.**
 

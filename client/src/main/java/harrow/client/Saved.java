@@ -10,5 +10,7 @@ import java.util.concurrent.CompletableFuture;
  *     refusal
  * @param repeat whether it was saved before {@linkplain Send#once under its token}. Nothing is then
  *     sent, so the outcome is unknown.
+ * @param mayRepeat whether the node could not rule out that a disk which it has lost had used that
+ *     token. A device that has had the first copy is then not told of this one.
  */
-public record Saved(String id, Instant sent, CompletableFuture<Outcome> outcome, boolean repeat) {}
+public record Saved(String id, Instant sent, CompletableFuture<Outcome> outcome, boolean repeat, boolean mayRepeat) {}

@@ -117,6 +117,9 @@ final class Feed {
   /** The messages whose place in their author's order is in doubt. See {@link Forks}. */
   Spans unordered = new Spans();
 
+  /** The messages of which no client is told. See {@link Repeats}. */
+  Spans repeats = new Spans();
+
   /** The arrival of the last gap for a file that expired before it was whole. */
   long lostFileArrival;
 
@@ -281,6 +284,7 @@ final class Feed {
     gone.write(out);
     gaps.write(out, epochUs);
     unordered.write(out);
+    repeats.write(out);
     return out.toBytes();
   }
 
@@ -339,6 +343,7 @@ final class Feed {
       feed.gaps.readFormat3(feed);
     }
     feed.unordered = in.remaining() > 0 ? Spans.readAll(in) : feed.unordered;
+    feed.repeats = in.remaining() > 0 ? Spans.readAll(in) : feed.repeats;
     return feed;
   }
 }

@@ -26,13 +26,14 @@ public final class Kept {
   }
 
   /** All that mirrors the disk, and so is thrown away when a transaction fails. */
-  private record Loaded(Posts posts, PostWriter writer, Receipts receipts, Tokens tokens) {}
+  private record Loaded(Posts posts, PostWriter writer, Receipts receipts) {}
 
   final ReceiptPolls polls;
   final Reach reach;
   final Outsiders outsiders;
   final Recovery recovery;
   final Bypass bypass = new Bypass();
+  final Recollection recollection;
   private final LiveIntake live;
   private final Replicas.Context context;
   private final Records records;
@@ -55,6 +56,7 @@ public final class Kept {
     live = new LiveIntake(this, records, exchange);
     recovery = new Recovery(this, exchange);
     reach = new Reach(records, exchange, outsiders, polls, () -> belonging);
+    recollection = new Recollection(records, exchange, reach, () -> belonging);
   }
 
   private final class PollClient implements ReceiptPolls.Client {
@@ -98,14 +100,13 @@ public final class Kept {
 
   private Loaded loaded() {
     if (loaded == null) {
-      Posts posts = new Posts(context, records, reach, () -> belonging);
+      Posts posts = new Posts(context, records, reach, recollection, () -> belonging);
       live.onLoaded(posts.feeds);
       loaded =
           new Loaded(
               posts,
               new PostWriter(context, posts, recovery::footing),
-              new Receipts(context.identity().name(), posts, exchange, polls),
-              new Tokens(records, context.limits()));
+              new Receipts(context.identity().name(), posts, exchange, polls));
       changed |= !posts.feeds.isEmpty();
     }
     return loaded;
@@ -154,7 +155,7 @@ public final class Kept {
   }
 
   public Tokens tokens() {
-    return loaded().tokens;
+    return posts().tokens;
   }
 
   public PostReader reader() {
@@ -216,6 +217,12 @@ public final class Kept {
   void onView() {
     live.recent.reach(RecentlyLive.Place.NONE);
     reach.onView();
+    recollection.onView();
+  }
+
+  void onLeft() {
+    reach.onLeft();
+    recollection.onView();
   }
 
   void onNeighbours() {
@@ -261,8 +268,9 @@ public final class Kept {
     }
 
     long nextUs = Math.min(reach.dueUs(), polls.advance(posts.feeds));
-    nextUs = Math.min(nextUs, Math.min(outsiders.advance(), tokens().advance()));
+    nextUs = Math.min(nextUs, Math.min(outsiders.advance(), posts.expireTokens()));
     recovery.advance();
+    recollection.advance();
     if (posts.feeds.isEmpty()) {
       return nextUs;
     }
@@ -291,9 +299,10 @@ public final class Kept {
   }
 
   void onCommit() {
+    recollection.onCommit();
     live.onCommit(loaded == null ? List.of() : loaded.writer.takeSent());
     if (changed
-        && loaded instanceof Loaded(Posts posts, PostWriter _, Receipts receipts, Tokens _)) {
+        && loaded instanceof Loaded(Posts posts, PostWriter _, Receipts receipts)) {
       changed = false;
       Arrivals arrivals = posts.arrivals;
       context
@@ -311,6 +320,7 @@ public final class Kept {
   void onRollback() {
     outsiders.fetchAgain();
     loaded = null;
+    recollection.onRollback();
 
     bypass.forget();
     live.onRollback();

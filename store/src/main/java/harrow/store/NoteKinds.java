@@ -29,6 +29,8 @@ public final class NoteKinds {
 
   static final int TOKEN = 60;
   static final int TOKEN_END = 61;
+  static final int SEEN = 62;
+  static final int SEEN_END = 63;
 
   // What readers have had.
   static final int CONSUMER = 10;

@@ -264,6 +264,8 @@ public final class PostReader {
         if (row.arrival() != PostStorage.WAITING) {
           posts.onLost(feed, row);
         }
+      } else if (feed != null && feed.repeats.contains(row.seq())) {
+        roomBytes -= row.bytes().length;
       } else if (feed != null
           && HeldPost.of(feed, row) instanceof HeldPost held
           && !posts.keys.isBuried(feed, held.post())) {

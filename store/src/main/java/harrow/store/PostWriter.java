@@ -135,7 +135,8 @@ public final class PostWriter {
               file.feed.id,
               (int) file.lastSeq);
     }
-    Post post = append(to, new Body(body.payload(), body.keepS(), body.key(), attachment), ageUs);
+    Body whole = new Body(body.payload(), body.keepS(), body.key(), attachment, body.token());
+    Post post = append(to, whole, ageUs);
     sent.add(to.feed.idOf(post.seq()));
     boolean introduces = list.id().equals(introducedList) && introduced.add(priority);
     return new LivePost(to.feed.header, post, introduces ? list.encoded() : new byte[0]);

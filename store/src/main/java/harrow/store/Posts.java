@@ -1,5 +1,6 @@
 package harrow.store;
 
+import harrow.store.kept.MessageId;
 import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.protocol.api.Belonging;
@@ -40,6 +41,8 @@ final class Posts {
   final TimeOff timeOff;
   final Proofs proofs;
   final Parity parity;
+  final Tokens tokens;
+  private final Repeats repeats;
   private final Replicas.Context context;
   private final Reach reach;
   private final EmptyFeeds emptyFeeds;
@@ -49,7 +52,7 @@ final class Posts {
   private boolean owesOffer;
   private boolean hasDamage;
 
-  Posts(Replicas.Context context, Records records, Reach reach, Supplier<Belonging> belonging) {
+  Posts(Replicas.Context context, Records records, Reach reach, Recollection recollection, Supplier<Belonging> belonging) {
     this.reach = reach;
     this.context = context;
     this.records = records;
@@ -60,6 +63,8 @@ final class Posts {
     keys = new Keys(records, feeds);
     proofs = new Proofs(records.shelf);
     parity = new Parity(records);
+    tokens = new Tokens(this, recollection, context.limits());
+    repeats = new Repeats(this, context.limits());
     timeOff = new TimeOff(this);
     farHolders = new FarHolders(this, reach);
     amendments = new Amendments(context, this);
@@ -180,6 +185,9 @@ final class Posts {
     feed.latestUs = Math.max(feed.latestUs, post.timeUs());
     records.postClock().follow(post.timeUs());
     feeds.touch(feed);
+    if (post.body().hasToken() && !feed.isFile()) {
+      noteToken(feed, post, leftUs);
+    }
     if (!key.isEmpty() && !takesKey(feed, post, records.nowUs() + leftUs)) {
       return;
     }
@@ -197,6 +205,37 @@ final class Posts {
     feeds.count(feed, post.seq(), bytes.length, 1);
     parity.onAdded(feed, post.seq(), bytes);
     dueUs = Math.min(dueUs, itsDueUs);
+  }
+
+  /** A keyed repeat replaces its first, so a reader that had yet to get that would have neither. */
+  private void noteToken(Feed feed, Post post, long leftUs) {
+    if (isOwn(feed)) {
+      tokens.onOwn(feed, post, leftUs);
+    }
+    if (post.body().key().isEmpty() && repeats.onMessage(feed, post, leftUs)) {
+      feed.repeats.add(post.seq());
+    }
+  }
+
+  /** Deletes the notes of tokens that are due, and returns when more will be. */
+  long expireTokens() {
+    return Math.min(tokens.notes.advance(), repeats.notes.advance());
+  }
+
+  boolean awaitsExpiry() {
+    return !feeds.isEmpty() || tokens.notes.awaitsExpiry() || repeats.notes.awaitsExpiry();
+  }
+
+  /** Whether this node holds that message, and not all of its file. */
+  boolean lacksFileOf(MessageId id) {
+    return feeds.find(id) instanceof Feed feed
+        && find(feed, id.seq()) instanceof HeldPost held
+        && lacksFileOf(held.post());
+  }
+
+  private boolean lacksFileOf(Post post) {
+    return post.body().file() instanceof Attachment file
+        && file.parts() > (feeds.find(file.feed()) instanceof Feed parts ? parts.had.size() : 0);
   }
 
   /** Removes the messages that it replaces, or returns false if it has been replaced itself. */
@@ -378,8 +417,7 @@ final class Posts {
         keys.onOwnExpired(feed, post);
       }
     }
-    if (post.body().file() instanceof Attachment file
-        && file.parts() > (feeds.find(file.feed()) instanceof Feed parts ? parts.had.size() : 0)) {
+    if (lacksFileOf(post) && !feed.repeats.contains(post.seq())) {
       feed.lostFileArrival = arrivals.next(true);
       feed.onLost(feed.lostFileArrival, true);
     }
@@ -389,7 +427,9 @@ final class Posts {
    * Notes that a message has expired. It writes nothing, since the disk may refuse to delete it.
    */
   void onLost(Feed feed, PostStorage.Row row) {
-    feed.onLost(row.arrival(), row.unread() && row.arrival() > arrivals.read());
+    if (!feed.repeats.contains(row.seq())) {
+      feed.onLost(row.arrival(), row.unread() && row.arrival() > arrivals.read());
+    }
     feed.replaced.onExpired(row.seq());
     Spans number = new Spans();
     number.add(row.seq());

@@ -166,9 +166,7 @@ public final class Replica {
   }
 
   boolean awaitsExpiry() {
-    return records.shelf.nextDueUs() != NEVER
-        || !kept.posts().feeds.isEmpty()
-        || kept.tokens().awaitsExpiry();
+    return records.shelf.nextDueUs() != NEVER || kept.posts().awaitsExpiry();
   }
 
   /** The node has delivered a record with that time, whether or not it could be stored. */
@@ -218,7 +216,7 @@ public final class Replica {
     reported = Gathered.NOTHING;
     reportedOthersClocks = false;
     exchange.onLeft();
-    kept.reach.onLeft();
+    kept.onLeft();
   }
 
   public void onNeighbours(Bulk.View view, List<Neighbour> neighbours) {
@@ -398,6 +396,7 @@ public final class Replica {
   /** The disk holds another file than before, which is worth trying at once. */
   void onReplaced() {
     onRollback("the store was replaced, and refills from the other members");
+    kept.recollection.forget();
     bytes = -1;
     restUs = 0;
     restUntilUs = 0;

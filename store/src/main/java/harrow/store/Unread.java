@@ -181,6 +181,7 @@ public final class Unread {
       numbers = feed.replaced.besides(read, posts.rows);
       numbers.addAll(read);
     }
+    numbers.addAll(feed.repeats);
     long lastSeq =
         Math.max(
             feed.expiredSeq, feed.header.kind() == FeedHeader.Kind.KEYED ? feed.had.last() : 0);

@@ -7,9 +7,9 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** What became of a send. It has an id if it has been kept, now or as a repeat before. */
-record Fate(Outcome outcome, @Nullable String id, boolean isRepeat) {
+record Fate(Outcome outcome, @Nullable String id, boolean isRepeat, boolean mayRepeat) {
   Fate(Outcome outcome, @Nullable String id) {
-    this(outcome, id, false);
+    this(outcome, id, false, false);
   }
 
   static CompletableFuture<Fate> ofPlain(CompletableFuture<Outcome> sent) {
@@ -18,7 +18,7 @@ record Fate(Outcome outcome, @Nullable String id, boolean isRepeat) {
 
   static CompletableFuture<Fate> ofKept(CompletableFuture<Saved> sent) {
     return sent.thenCompose(saved ->
-            saved.outcome().thenApply(outcome -> new Fate(outcome, saved.id(), saved.repeat())))
+            saved.outcome().thenApply(outcome -> new Fate(outcome, saved.id(), saved.repeat(), saved.mayRepeat())))
         .exceptionally(failure ->
             new Fate(
                 failure.getCause() instanceof HarrowException no && no.isRefusal()

@@ -349,7 +349,7 @@ public final class PubCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     Outcome outcome = NodeOption.await(saved.outcome());
     open.register();
-    report(0, new Fate(outcome, saved.id(), saved.repeat()));
+    report(0, new Fate(outcome, saved.id(), saved.repeat(), saved.mayRepeat()));
     if (!(outcome instanceof Outcome.Confirmed confirmed) || confirmed.alone()) {
       return;
     }
@@ -395,7 +395,7 @@ public final class PubCommand implements Callable<Integer> {
                   ? "look in `harrow log " + group + "`"
                   : "run the same command again"));
     } else {
-      describe(line, outcome, id);
+      describe(line, outcome, id, fate.mayRepeat());
     }
     // Only the listener's thread comes to the end of a batch.
     if (!Thread.currentThread().equals(listener)) {
@@ -416,10 +416,15 @@ public final class PubCommand implements Callable<Integer> {
     }
   }
 
-  private void describe(long line, Outcome outcome, @Nullable String id) {
+  private void describe(long line, Outcome outcome, @Nullable String id, boolean mayRepeat) {
     long newsSoFar = news.get();
     boolean isEnoughToKeep = id != null && minMembers == null;
-    boolean confirmed = outcome instanceof Outcome.Confirmed || isEnoughToKeep;
+    // It may have had no live copy, so only receipts can show who has it.
+    boolean needsReceipts = mayRepeat && !isEnoughToKeep && outcome instanceof Outcome.Unknown;
+    if (needsReceipts && id != null) {
+      repeats.add(id);
+    }
+    boolean confirmed = outcome instanceof Outcome.Confirmed || isEnoughToKeep || needsReceipts;
     if (!confirmed) {
       allConfirmed = false;
     }
@@ -444,6 +449,9 @@ public final class PubCommand implements Callable<Integer> {
       if (id != null) {
         result.put("id", id);
       }
+      if (mayRepeat) {
+        result.put("may_repeat", true);
+      }
       away.forEach(result.putArray("away")::add);
       result.put("away_complete", complete);
       absences.unconfirmed(group, outcome).forEach(result.putArray("away_unconfirmed")::add);
@@ -463,6 +471,7 @@ public final class PubCommand implements Callable<Integer> {
             : KeptWords.outcome(outcome, away)
                 + absences.caveat(group, outcome)
                 + (file == null ? "" : "; the file itself follows")
+                + (mayRepeat ? "; it could not ask everybody whether the token is new" : "")
                 + "; id "
                 + id;
     if (confirmed) {

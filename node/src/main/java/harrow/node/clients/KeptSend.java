@@ -1,5 +1,6 @@
 package harrow.node.clients;
 
+import harrow.store.Recall;
 import static harrow.protocol.station.Agenda.MS;
 
 import harrow.protocol.api.Belonging;
@@ -19,7 +20,7 @@ import harrow.store.kept.MessageId;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,10 @@ final class KeptSend implements StoreQueue.Write<Tokens.Sent> {
   private static final Result REPEATED =
       new Result.Unknown(
           "", false, "it was saved before under that token; its receipts say who has it");
+
+  private static final Result NOT_LIVE =
+      new Result.Unknown(
+          "", false, "a lost disk may have used its token, so members fetch it and drop a repeat");
 
   private final StoreDesk desk;
   private final GroupKept kept;
@@ -94,9 +99,11 @@ final class KeptSend implements StoreQueue.Write<Tokens.Sent> {
     if (!(desk.openView(group) instanceof Event.View open)) {
       return "the group had a view";
     }
-    return counted(open) < asked.minMembers() && !isForAnother(open)
-        ? "the view had " + asked.minMembers() + " members"
-        : kept.sends.registerObstacle();
+    String forTokens = hasToken() ? kept.sends.tokenObstacle(open) : null;
+    if (counted(open) < asked.minMembers() && !isForAnother(open)) {
+      return "the view had " + asked.minMembers() + " members";
+    }
+    return kept.sends.registerObstacle() instanceof String forRegister ? forRegister : forTokens;
   }
 
   private long counted(Event.View open) {
@@ -158,15 +165,15 @@ final class KeptSend implements StoreQueue.Write<Tokens.Sent> {
   /** It runs on the store's thread. */
   private Tokens.Sent store(Kept disk, @Nullable String objection, long ageUs) {
     Body body = new Body(asked.payload(), request.keepS(), request.key(), null);
-    Supplier<LivePost> anew =
-        () -> {
+    Function<Body, LivePost> anew =
+        whole -> {
           if (objection != null) {
             throw new Refusal(objection);
           }
-          return disk.writer().send(body, asked.priority(), manifest, ageUs);
+          return disk.writer().send(whole, asked.priority(), manifest, ageUs);
         };
     if (!hasToken()) {
-      return new Tokens.First(anew.get());
+      return new Tokens.First(anew.apply(body), Recall.WHOLE);
     }
     Tokens.Sent sent = disk.tokens().once(request.once(), body, manifest, anew);
     if (sent instanceof Tokens.Repeat && manifest != null) {
@@ -178,19 +185,26 @@ final class KeptSend implements StoreQueue.Write<Tokens.Sent> {
   @Override
   public @Nullable Send onStored(Tokens.Sent sent, Send rest) {
     return switch (sent) {
-      case Tokens.First(LivePost live) -> onFirst(live, rest);
+      case Tokens.First(LivePost live, Recall recall) -> onFirst(live, recall, rest);
       case Tokens.Repeat(MessageId id, long sentUs) -> {
-        tellSaved(rest, new KeptNotice.Saved(id, sentUs, true));
+        tellSaved(rest, new KeptNotice.Saved(id, sentUs, true, false));
         desk.sends.close(new Event.Outcome(group, rest.token(), REPEATED));
         yield null;
       }
     };
   }
 
-  private Send onFirst(LivePost live, Send rest) {
+  private @Nullable Send onFirst(LivePost live, Recall recall, Send rest) {
     MessageId id = live.id(author);
+    tellSaved(rest, new KeptNotice.Saved(id, live.post().sentUs(), false, recall != Recall.WHOLE));
+    if (recall == Recall.PARTIAL) {
+      kept.sends.leaveToExchange(id, copyOf(live), false);
+      desk.sends.close(new Event.Outcome(group, rest.token(), NOT_LIVE));
+      return null;
+    } else if (recall == Recall.OF_VIEW) {
+      readers = new Readers(readers.view(), Belonging.UNKNOWN);
+    }
     Payload payload = live.toPayload();
-    tellSaved(rest, new KeptNotice.Saved(id, live.post().sentUs(), false));
     copy = copyOf(live);
     kept.sends.onSaved(rest, id, copy, payload);
     if (manifest != null) {
@@ -222,7 +236,7 @@ final class KeptSend implements StoreQueue.Write<Tokens.Sent> {
 
   @Override
   public void onStoredLate(Tokens.Sent sent) {
-    if (sent instanceof Tokens.First(LivePost live)) {
+    if (sent instanceof Tokens.First(LivePost live, Recall _)) {
       kept.sends.leaveToExchange(live.id(author), copyOf(live), false);
     }
   }

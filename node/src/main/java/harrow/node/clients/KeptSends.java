@@ -46,6 +46,8 @@ final class KeptSends {
   private final Set<Session> uploaders = new HashSet<>();
 
   private long lookUs;
+  private long recallUs;
+  private boolean isRecalling;
 
   KeptSends(StoreDesk desk, String group, GroupKept kept) {
     this.desk = desk;
@@ -145,9 +147,35 @@ final class KeptSends {
         : "the node had learned who belongs to the group";
   }
 
-  /** When a send that waits for the register should be looked at again. */
+  /** Nor may it know the tokens that this device has used, which the members' messages bear. */
+  @Nullable String tokenObstacle(Event.View open) {
+    if (!(desk.tenure(group) instanceof Tenure tenure)
+        || open.members().size() == 1
+        || tenure.recalledIn.equals(open.view())) {
+      return null;
+    }
+    if (!isRecalling && desk.nowUs() >= recallUs) {
+      isRecalling = true;
+      kept.followBelonging();
+      desk.jobs.write(
+          group,
+          replica -> replica.kept().tokens().awaitView(),
+          answer -> {
+            isRecalling = false;
+            // A disk that fails says so to the send itself.
+            if (Boolean.TRUE.equals(answer.value())) {
+              recallUs = desk.nowUs() + LOOK_US;
+            } else {
+              tenure.recalledIn = open.view();
+            }
+          });
+    }
+    return "the node had fetched its earlier messages, to learn their tokens";
+  }
+
+  /** When a send that waits for the register or for tokens should be looked at again. */
   long dueUs(long nowUs) {
-    return lookUs > nowUs ? lookUs : NEVER;
+    return Math.min(lookUs > nowUs ? lookUs : NEVER, recallUs > nowUs ? recallUs : NEVER);
   }
 
   /** Whether those are the very bytes that this node signed, so that they need no check. */

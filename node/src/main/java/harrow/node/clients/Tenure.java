@@ -16,6 +16,9 @@ final class Tenure {
   boolean knowsWhoBelongs;
   boolean hasOthersClocks;
 
+  /** The last view that has given all the tokens that it can (H14). */
+  String recalledIn = "";
+
   Tenure(long firstViewUs) {
     this.firstViewUs = firstViewUs;
   }

@@ -47,11 +47,13 @@ final class KeptWriter {
       json.writeStringField("ref", notice.ref());
     }
     switch (notice.news()) {
-      case KeptNotice.Saved(MessageId id, long sentUs, boolean isRepeat) -> {
+      case KeptNotice.Saved(MessageId id, long sentUs, boolean isRepeat, boolean mayRepeat) -> {
         json.writeStringField("id", id.text());
         json.writeNumberField("sent_ms", sentUs / MS);
         if (isRepeat) {
           json.writeBooleanField("repeat", true);
+        } else if (mayRepeat) {
+          json.writeBooleanField("may_repeat", true);
         }
       }
       case KeptNotice.Told(PostReader.Message message) -> message(json, message, clockMs);

@@ -1,5 +1,8 @@
 package harrow.node.clients;
 
+import harrow.store.PostReader;
+import java.util.Set;
+import java.util.stream.IntStream;
 import static harrow.node.clients.Pair.GROUP;
 import static harrow.protocol.station.Agenda.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -54,7 +57,7 @@ class OnceTest {
 
     KeptNotice.Saved first = saved(ana).getFirst();
     assertThat(first.isRepeat()).isFalse();
-    assertThat(saved(twin)).containsExactly(new KeptNotice.Saved(first.id(), first.sentUs(), true));
+    assertThat(saved(twin)).containsExactly(new KeptNotice.Saved(first.id(), first.sentUs(), true, false));
     assertThat(twin.all(Notice.Outcome.class))
         .singleElement()
         .satisfies(outcome -> {
@@ -124,6 +127,74 @@ class OnceTest {
     assertThat(bo.all(Notice.Message.class)).isEmpty();
   }
 
+  @Test
+  void anEmptiedDiskCatchesUpBeforeItAnswers() throws BadRequest {
+    Pair.Client cy = join(net.add("cy"), "cy");
+    cy.awaitMembers(3);
+    send(cy, GO);
+    cy.await(Notice.Outcome.class);
+    Pair.Client again = emptyCy();
+    send(again, GO + ",'min_members':3");
+    again.await(Notice.Outcome.class);
+
+    KeptNotice.Saved first = saved(cy).getFirst();
+    assertThat(first.mayRepeat()).isFalse();
+    assertThat(saved(again))
+        .containsExactly(new KeptNotice.Saved(first.id(), first.sentUs(), true, false));
+    assertThat(toldTo(bo)).isOne();
+  }
+
+  /** Its live copy must not wait for the view in which the first copy's holders are back. */
+  @Test
+  void oneThatCanAskNobodySaysSoAndItsRepeatIsToldToNobodyWhoHadTheFirst() throws BadRequest {
+    Pair.Client cy = join(net.add("cy"), "cy");
+    cy.awaitMembers(3);
+    send(cy, GO);
+    cy.await(Notice.Outcome.class);
+    Pair.Client again = emptyCy();
+    net.apart.add(Set.of(again.node, net.bo));
+    net.apart.add(Set.of(again.node, net.ana));
+    send(again, GO);
+    again.await(Notice.Outcome.class);
+    assertThat(saved(again)).extracting(KeptNotice.Saved::mayRepeat).containsExactly(true);
+
+    net.apart.clear();
+    again.awaitMembers(3);
+    send(again, "'once':'18','text':'stay'");
+    net.runFor(9 * SECOND);
+    assertThat(saved(again)).extracting(KeptNotice.Saved::mayRepeat).containsExactly(true, false);
+    assertThat(toldTo(bo)).isEqualTo(2);
+    assertThat(toldTo(again)).isEqualTo(2);
+  }
+
+  @Test
+  void aTokenWhoseMessageHasExpiredEverywhereIsNotDeliveredAgain() throws BadRequest {
+    Pair.Client cy = join(net.add("cy"), "cy");
+    cy.awaitMembers(3);
+    send(cy, GO);
+    IntStream.range(0, 8).forEach(_ -> net.runFor(9 * SECOND));
+    Pair.Client again = emptyCy();
+    send(again, GO + ",'min_members':3");
+    again.await(Notice.Outcome.class);
+    send(again, "'once':'18','text':'stay'");
+    net.runFor(9 * SECOND);
+
+    assertThat(saved(again)).extracting(KeptNotice.Saved::mayRepeat).containsExactly(true, true);
+    assertThat(toldTo(bo)).isEqualTo(2);
+  }
+
+  private Pair.Client emptyCy() {
+    return join(net.restartLast("cy", false), "cy");
+  }
+
+  /** How many messages, live or late. */
+  private static long toldTo(Pair.Client client) {
+    return client.all(Notice.Message.class).size()
+        + news(client).stream()
+            .filter(it -> it instanceof KeptNotice.Told(PostReader.Message _))
+            .count();
+  }
+
   private Result outcomeOf(String fields) throws BadRequest {
     int before = ana.all(Notice.Outcome.class).size();
     send(ana, fields);
@@ -159,7 +230,7 @@ class OnceTest {
 
   private Pair.Client join(Switchboard node, String name) {
     var identity = net.identities.get(name);
-    disks.add(new InlineStore(directory.resolve(name), identity, () -> net.nowUs));
+    disks.add(new InlineStore(directory.resolve(name + disks.size()), identity, () -> net.nowUs));
     node.useStore(disks.getLast(), identity.authority(), Entropy.seeded(disks.size()));
     return net.join(node);
   }

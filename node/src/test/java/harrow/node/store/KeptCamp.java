@@ -97,14 +97,11 @@ abstract class KeptCamp {
   }
 
   static LivePost send(Node node, Replica replica, String text, int keepS, String key) {
-    LivePost live =
-        replica
-            .kept()
-            .writer()
-            .send(
-                new Body(new Payload(text.getBytes(UTF_8), true), keepS, key, null),
-                Priority.NORMAL,
-                null);
+    return send(node, replica, new Body(new Payload(text.getBytes(UTF_8), true), keepS, key, null));
+  }
+
+  static LivePost send(Node node, Replica replica, Body body) {
+    LivePost live = replica.kept().writer().send(body, Priority.NORMAL, null);
     replica.kept().live().onOutcome(live.id(node.identity.name()));
     replica.announce();
     return live;

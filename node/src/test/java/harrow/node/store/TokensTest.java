@@ -1,5 +1,13 @@
 package harrow.node.store;
 
+import harrow.testing.OpenBug;
+import java.io.IOException;
+import harrow.crypto.Hash;
+import harrow.protocol.wire.Reader;
+import harrow.protocol.wire.Writer;
+import harrow.store.kept.Cursor;
+import harrow.store.kept.Digest;
+import harrow.store.kept.MessageId;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -70,18 +78,87 @@ class TokensTest extends KeptCamp {
     assertThat(once(ana, "more", "go")).isInstanceOf(Tokens.First.class);
   }
 
-  /** The manual says so. */
   @Test
-  void anEmptiedDiskKnowsNoTokenEvenOnceItHasItsMessageBack() throws Exception {
+  void anEmptiedDiskLearnsTheTokensOfTheMessagesThatItFetchesBack() throws IOException {
+    LivePost first = sendAndLoseDisk("", HOUR_S);
+    camp.link(ana, bo, cy);
+    camp.settle();
+
+    assertThat(once(ana, "17", "go"))
+        .isEqualTo(new Tokens.Repeat(first.id("ana"), first.post().sentUs()));
+    assertThatThrownBy(() -> once(ana, "17", "stay")).hasMessageContaining("another payload");
+  }
+
+  @Test
+  void eachDeviceIsToldOneCopyOfARepeatAndNoGapForTheOther() throws IOException {
+    LivePost first = sendAndLoseDisk("", 2 * HOUR_S);
     once(ana, "17", "go");
+    camp.link(ana, cy, bo);
+    camp.settle();
+    restart(bo);
+    assertThat(List.of(told(ana), told(bo), told(cy))).containsOnly(List.of("go"));
+
+    acknowledge(bo, first.id("ana"));
+    skip(HOUR_S + 10);
+    assertThat(told(bo)).containsExactly("go");
+    skip(HOUR_S);
+    assertThat(unread(bo)).isEmpty();
+  }
+
+  /** It was confirmed as saved, and nobody could refuse it. */
+  @Test
+  void anotherPayloadUnderAForgottenTokenIsNoRepeat() throws IOException {
+    sendAndLoseDisk("", HOUR_S);
+    once(ana, "17", "stay");
+    camp.link(ana, bo, cy);
+    camp.settle();
+
+    assertThat(told(bo)).containsExactly("go", "stay");
+  }
+
+  @Test
+  void aNoteThatHasOutlivedItsTokenHidesNoNewUseOfIt() {
+    deliver(ana, ((Tokens.First) once(ana, "17", "go")).live(), bo);
+    bo.tell(_ -> bo.storage.database.update("DELETE FROM notes WHERE kind = 63"));
+    skip(HOUR_S + DAY_S + 120);
+    deliver(ana, ((Tokens.First) once(ana, "17", "go")).live(), bo);
+    camp.link(ana, bo, cy);
+    skip(10);
+
+    assertThat(held(bo)).containsExactly("go");
+  }
+
+  @Test
+  @OpenBug(id = "B2080", failsWith = "what it is told again")
+  void aKeyedRepeatIsToldOnce() throws IOException {
+    sendAndLoseDisk("convoy", HOUR_S);
+    Cursor cursor = after(bo, null).next();
+    once(ana, "17", "go", "convoy", HOUR_S);
+    camp.link(ana, bo, cy);
+    camp.settle();
+
+    assertThat(words(after(bo, cursor))).as("what it is told again").isEmpty();
+  }
+
+  /** These bytes are what a disk has from before messages bore their tokens. */
+  @Test
+  void anEarlierNoteIsStillRead() {
+    Writer content = new Writer(16).text("17").text("").number(1).blob("go".getBytes(UTF_8));
+    Writer note = new Writer(48);
+    Digest.read(new Reader(Hash.of("harrow token's message", content.toBytes()))).write(note);
+    long id = new Reader(Hash.of("harrow token", "17".getBytes(UTF_8))).id();
+    ana.tell(_ -> ana.storage.of(Camp.GROUP).putNote(60, id, note.id(5).number(1).number(9).toBytes()));
+
+    assertThat(once(ana, "17", "go")).isEqualTo(new Tokens.Repeat(new MessageId("ana", 5, 1), 9));
+  }
+
+  /** Only bo has the message. */
+  private LivePost sendAndLoseDisk(String key, int keepS) throws IOException {
+    LivePost first = ((Tokens.First) once(ana, "17", "go", key, keepS)).live();
     camp.link(ana, bo);
     camp.settle();
     empty(ana, 0);
-    camp.link(ana, bo);
-    camp.settle();
-    assertThat(held(ana)).containsExactly("go");
-
-    assertThat(once(ana, "17", "go")).isInstanceOf(Tokens.First.class);
+    return first;
   }
 
   private void restart(Node node) {
@@ -91,11 +168,12 @@ class TokensTest extends KeptCamp {
   }
 
   private static Tokens.Sent once(Node node, String token, String text) {
-    Body body = new Body(new Payload(text.getBytes(UTF_8), true), HOUR_S, "", null);
+    return once(node, token, text, "", HOUR_S);
+  }
+
+  private static Tokens.Sent once(Node node, String token, String text, String key, int keepS) {
+    Body body = new Body(new Payload(text.getBytes(UTF_8), true), keepS, key, null);
     return node.with(replica ->
-        replica
-            .kept()
-            .tokens()
-            .once(token, body, null, () -> send(node, replica, text, HOUR_S, "")));
+        replica.kept().tokens().once(token, body, null, whole -> send(node, replica, whole)));
   }
 }

@@ -159,6 +159,7 @@ public record Post(
         && body.keepS() == last.body.keepS()
         && body.key().isEmpty()
         && body.file() == null
+        && !body.hasToken()
         && lineage == null;
   }
 

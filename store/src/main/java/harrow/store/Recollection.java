@@ -1,0 +1,112 @@
+package harrow.store;
+
+import static harrow.protocol.station.Agenda.NEVER;
+import static harrow.protocol.station.Agenda.SECOND;
+
+import harrow.protocol.api.Belonging;
+import harrow.store.kept.FeedHeader;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/**
+ * Knows who has given this run all that they hold of this device's messages, and so of its tokens
+ * (H14). No start can tell that its disk is not an old one, so each begins with nobody.
+ */
+final class Recollection {
+  /** After this a send goes on in doubt. It leaves a third of the default hold for the disk. */
+  private static final long PATIENCE_US = 20 * SECOND;
+
+  private final Records records;
+  private final Exchange exchange;
+  private final Reach reach;
+  private final Supplier<Belonging> belonging;
+  private final Set<String> givers = new HashSet<>();
+
+  /** Whether the present view has given all that it can. A member may have been elsewhere since. */
+  private boolean hasView;
+
+  private boolean isUncommitted;
+  private long pendingSinceUs = NEVER;
+
+  Recollection(Records records, Exchange exchange, Reach reach, Supplier<Belonging> belonging) {
+    this.records = records;
+    this.exchange = exchange;
+    this.reach = reach;
+    this.belonging = belonging;
+  }
+
+  void onView() {
+    hasView = false;
+  }
+
+  void onCommit() {
+    isUncommitted = false;
+  }
+
+  void onRollback() {
+    if (isUncommitted) {
+      forget();
+    }
+  }
+
+  /** The disk no longer has what was given. */
+  void forget() {
+    givers.clear();
+    hasView = false;
+  }
+
+  void advance() {
+    if (!hasView
+        && exchange.hasCompany()
+        && reach.hasAllOf(records.self().name(), reach.view())) {
+      hasView = true;
+      isUncommitted = true;
+      pendingSinceUs = NEVER;
+      givers.add(records.self().name());
+      exchange.view().members().stream().filter(reach::isPresent).forEach(givers::add);
+    }
+  }
+
+  boolean isPending() {
+    advance();
+    if (hasView || isAlone() || haveAllGiven()) {
+      pendingSinceUs = NEVER;
+      return false;
+    }
+    pendingSinceUs = Math.min(pendingSinceUs, records.nowUs());
+    return records.nowUs() - pendingSinceUs < PATIENCE_US;
+  }
+
+  /** No recipient drops a keyed repeat, so nothing is gained by keeping one out of the view. */
+  Recall recall(Posts posts, boolean isKeyed) {
+    advance();
+    boolean hasLost = hasLost(posts, isKeyed ? FeedHeader.Kind.KEYED : FeedHeader.Kind.MESSAGES);
+    if (!hasLost && haveAllGiven()) {
+      return Recall.WHOLE;
+    }
+    return isKeyed || isAlone() || (!hasLost && hasView && havePresentGiven())
+        ? Recall.OF_VIEW
+        : Recall.PARTIAL;
+  }
+
+  private boolean isAlone() {
+    return belonging.get().present().size() <= 1;
+  }
+
+  private boolean havePresentGiven() {
+    return !givers.isEmpty() && givers.containsAll(belonging.get().present().keySet());
+  }
+
+  private boolean haveAllGiven() {
+    return havePresentGiven() && givers.containsAll(belonging.get().generations().keySet());
+  }
+
+  /** Whether a message that this disk never had has gone, and so may have left a token behind. */
+  private boolean hasLost(Posts posts, FeedHeader.Kind kind) {
+    return posts.feeds.of(records.self().name()).stream()
+        .filter(feed -> feed.header.kind() == kind && !posts.feeds.isVoid(feed))
+        .filter(feed -> feed.idleUs(records.nowUs()) < Tokens.GRACE_US)
+        .anyMatch(feed -> feed.had.firstAbsent(1) <= Math.max(feed.extent.lastSeq, feed.expiredSeq));
+  }
+}
