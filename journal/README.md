@@ -37,6 +37,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [An ending assumes nothing that nobody confirmed](endings.md)
 - [A TAK server at every site](tak-server.md)
 - [Where a send's token lives](send-tokens.md)
+- [What a killed TAK server had read](tak-outbox.md)
 - [Kept messages say what is known](kept-messages-say-what-is-known.md)
 - [Forks in an author's history](forks.md)
 - [Keys on time](keys-on-time.md)
