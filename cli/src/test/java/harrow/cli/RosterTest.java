@@ -109,6 +109,18 @@ class RosterTest {
     assertThat(fleetOf("d63").group()).isEqualTo("fleet.hq");
   }
 
+  @Test
+  void aCoordinatorsListRemembersWhereADeviceWas() throws IOException {
+    for (String site : List.of("port", "valley", "hill")) {
+      roster("name,groups,site,coordinators\nana,ops,hq,ana\nben,ops," + site + ",ana\n");
+      succeed(APPLY);
+    }
+
+    assertThat(FleetList.read(fleetOf("ana").list()).devices().getLast().former())
+        .containsExactly("fleet.port", "fleet.valley");
+    assertThat(succeed(APPLY)).endsWith("0 new, 0 changed, 2 unchanged\n");
+  }
+
   private FleetOptions fleetOf(String name) throws IOException {
     return ConfigFile.read(home.resolve("keys/" + name + "/harrow.toml")).fleet();
   }

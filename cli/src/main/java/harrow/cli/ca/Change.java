@@ -88,12 +88,20 @@ record Change(
   }
 
   private static Optional<byte[]> unlessIn(Path file, Optional<FleetList> list) throws IOException {
-    Optional<byte[]> wanted = list.map(it -> it.text().getBytes(UTF_8));
+    Optional<byte[]> wanted = list.map(it -> after(file, it).text().getBytes(UTF_8));
     boolean isThere =
         wanted.isPresent()
             && Files.exists(file)
             && Arrays.equals(wanted.get(), Files.readAllBytes(file));
     return isThere ? Optional.empty() : wanted;
+  }
+
+  private static FleetList after(Path earlier, FleetList list) {
+    try {
+      return list.after(FleetList.read(earlier));
+    } catch (IOException absentOrDamaged) {
+      return list;
+    }
   }
 
   String name() {

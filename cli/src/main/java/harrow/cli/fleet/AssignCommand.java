@@ -105,6 +105,13 @@ public final class AssignCommand implements Callable<Integer> {
             .collect(
                 Collectors.groupingBy(
                     FleetList.Device::fleet, LinkedHashMap::new, Collectors.toList()));
+    Map<String, List<String>> movedFrom = new LinkedHashMap<>();
+    for (FleetList.Device device : instructs() ? List.<FleetList.Device>of() : chosen) {
+      for (String group : device.former()) {
+        movedFrom.computeIfAbsent(group, _ -> new ArrayList<>()).add(device.name());
+        byGroup.putIfAbsent(group, List.of());
+      }
+    }
     Desk.doubts(status).forEach(doubt -> System.err.println("warning: " + doubt));
     Tally tally = new Tally();
     for (List<String> groups : Lookout.lotsOf(List.copyOf(byGroup.keySet()))) {
@@ -117,6 +124,8 @@ public final class AssignCommand implements Callable<Integer> {
           instruct(lookout, drafts, tally);
         } else {
           review(lookout, byGroup, tally);
+          lookout.forEach(at ->
+              movedFrom.getOrDefault(at.group, List.of()).forEach(it -> tally.reviewFormer(at, it)));
         }
       }
     }

@@ -1,5 +1,6 @@
 package harrow.cli.fleet;
 
+import java.util.stream.Stream;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import harrow.node.fleet.Answer;
@@ -15,9 +16,9 @@ import java.util.stream.Collectors;
 record Errand(Given given, Optional<Answer> answer) {
   /** For each group the latest that the device has not refused, and any later ones that it has. */
   static List<Errand> standing(Board board, String device) {
-    return board
-        .instructionsFor(device)
-        .map(given -> new Errand(given, board.answerTo(given)))
+    return Stream.concat(
+        board.instructionsFor(device).map(given -> new Errand(given, board.answerTo(given))),
+        board.obeyedBesides(device).map(it -> new Errand(it.given(), Optional.of(it.answer()))))
         .sorted(Comparator.comparing((Errand each) -> each.given.stamp()).reversed())
         .collect(Collectors.groupingBy(each -> each.instruction().group()))
         .values()
@@ -28,6 +29,23 @@ record Errand(Given given, Optional<Answer> answer) {
         })
         .sorted(Comparator.comparing(each -> each.given.stamp()))
         .toList();
+  }
+
+  /** The same for a device that has left this one's site, and so will never obey it. */
+  Errand leftBehind() {
+    String reason = "it was given at the device's former site: give it again";
+    return isWaiting() || isRefused()
+        ? new Errand(given, Optional.of(new Answer(given.stamp(), Answer.Result.STRANDED, reason)))
+        : this;
+  }
+
+  /** Whether that one, of a former site, says nothing beside this. Each site has its own clock. */
+  boolean supersedes(Errand former) {
+    return instruction().group().equals(former.instruction().group())
+        && (given.stamp().compareTo(former.given.stamp()) >= 0
+            || instruction().words().equals(former.instruction().words())
+            || former.is(Answer.Result.DONE)
+            || former.is(Answer.Result.OVERTAKEN));
   }
 
   Instruction instruction() {

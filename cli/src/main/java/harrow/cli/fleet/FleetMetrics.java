@@ -57,7 +57,7 @@ final class FleetMetrics {
     for (Site site : survey.sites()) {
       add(Gauge.SITE_DEVICES, Labels.of("site", site.name()), site.size());
       add(Gauge.SITE_IN_TOUCH, Labels.of("site", site.name()), site.inTouch());
-      site.devices().stream().filter(it -> it.state() != Sighting.State.REVOKED).forEach(this::add);
+      site.devices().stream().filter(Sighting::counts).forEach(this::add);
     }
   }
 

@@ -24,6 +24,8 @@ record Sighting(
     /** It is in this node's view, but its last report is of an earlier run, or overdue. */
     STALE,
     SILENT,
+    /** It once reported, and this node's list no longer has it, so nothing is expected of it. */
+    UNLISTED,
     REVOKED;
 
     String word() {
@@ -56,6 +58,18 @@ record Sighting(
     return timeMs.isPresent() && timeMs.get() > heardMs.orElse(Long.MIN_VALUE)
         ? new Sighting(device, state, timeMs, last, errands)
         : this;
+  }
+
+  /** The same, for one that this node's list lacks. */
+  Sighting unlisted() {
+    return state == State.SILENT
+        ? new Sighting(device, State.UNLISTED, heardMs, last, List.of())
+        : this;
+  }
+
+  /** Whether it counts in totals and metrics. */
+  boolean counts() {
+    return state != State.REVOKED && state != State.UNLISTED;
   }
 
   String name() {

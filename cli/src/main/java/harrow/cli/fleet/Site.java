@@ -12,9 +12,8 @@ record Site(String name, List<Sighting> devices) {
           .thenComparing(site -> -site.with(site.worst()).size())
           .thenComparing(Site::name);
 
-  /** Those that are not revoked. */
   long size() {
-    return devices.stream().filter(each -> each.state() != Sighting.State.REVOKED).count();
+    return devices.stream().filter(Sighting::counts).count();
   }
 
   long inTouch() {

@@ -1,5 +1,6 @@
 package harrow.cli.fleet;
 
+import java.util.stream.Collectors;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import harrow.cli.front.Ink;
 import harrow.cli.front.Words;
@@ -25,6 +26,9 @@ final class Tally {
 
   /** The devices at which each of this node's instructions has lost to its opposite. */
   private final Map<String, List<String>> reversed = new TreeMap<>();
+
+  /** What lies at the sites that devices have left. */
+  private final List<Errand> former = new ArrayList<>();
 
   void addAll(List<Errand> more) {
     errands.addAll(more);
@@ -53,10 +57,17 @@ final class Tally {
     }
   }
 
+  /** Adds those at a site from which the roster has moved that device, which may still be there. */
+  void reviewFormer(Outpost at, String device) {
+    boolean isThere = at.incarnationOf(device).isPresent();
+    Errand.standing(at.board, device).forEach(it -> former.add(isThere ? it : it.leftBehind()));
+  }
+
   int exitStatus() {
-    return errands.stream().anyMatch(each -> !each.isWaiting() && !each.is(Answer.Result.DONE))
+    List<Errand> all = inOrder();
+    return all.stream().anyMatch(each -> !each.isWaiting() && !each.is(Answer.Result.DONE))
         ? 1
-        : errands.stream().anyMatch(Errand::isWaiting) ? WAITING : 0;
+        : all.stream().anyMatch(Errand::isWaiting) ? WAITING : 0;
   }
 
   List<ObjectNode> json() {
@@ -66,7 +77,20 @@ final class Tally {
   }
 
   private List<Errand> inOrder() {
-    return errands.stream()
+    Map<String, List<Errand>> byDevice =
+        errands.stream()
+            .collect(
+                Collectors.groupingBy(
+                    it -> it.instruction().device(), TreeMap::new, Collectors.toCollection(ArrayList::new)));
+    former.sort(Comparator.comparing((Errand it) -> it.given().stamp()).reversed());
+    for (Errand old : former) {
+      List<Errand> own = byDevice.computeIfAbsent(old.instruction().device(), _ -> new ArrayList<>());
+      if (own.stream().noneMatch(it -> it.supersedes(old))) {
+        own.add(old);
+      }
+    }
+    return byDevice.values().stream()
+        .flatMap(List::stream)
         .sorted(
             Comparator.comparing((Errand each) -> each.is(Answer.Result.DONE))
                 .thenComparing(each -> each.instruction().words())
@@ -82,7 +106,7 @@ final class Tally {
       alike.computeIfAbsent(kind, _ -> new ArrayList<>()).add(each);
     }
     List<String> lines = new ArrayList<>(alike.values().stream().map(Tally::line).toList());
-    if (errands.isEmpty()) {
+    if (alike.isEmpty()) {
       lines.add("no instruction is known here");
     }
     reversed.forEach((words, devices) -> lines.add(words + " at " + Words.list(devices) + "."));
@@ -114,6 +138,6 @@ final class Tally {
                     + (first.isRefused() ? " by " : " at ")
                     + all
                     + ", since "
-                    + first.reason()));
+                    + Words.plain(first.reason())));
   }
 }

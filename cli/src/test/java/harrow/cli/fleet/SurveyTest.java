@@ -56,6 +56,20 @@ class SurveyTest {
   }
 
   @Test
+  void aDeviceWhoseCoordinatorsAreClearedIsNotCalledSilent() {
+    Outpost valley = site("valley", List.of("ana"));
+    view(valley, List.of("ana/1"));
+    report(valley, "ana", OPS, Duration.ZERO);
+    report(valley, "ben", OPS, Duration.ofHours(1));
+
+    assertThat(FleetJson.of(survey(), 0).findValuesAsText("state")).containsExactly("current", "unlisted");
+    assertThat(String.join("\n", new FleetPage(survey(), 0).overview()))
+        .contains("1 of 1 devices")
+        .doesNotContain("silent");
+    assertThat(String.join("\n", new FleetPage(survey(), 0).details())).containsPattern("ben .*unlisted");
+  }
+
+  @Test
   void aLookWaitsForTheReportOfADeviceThatHasJustStarted() {
     Outpost valley = site("valley", List.of("ana"));
     view(valley, List.of("ana/1"));

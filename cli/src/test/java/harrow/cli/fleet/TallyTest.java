@@ -45,6 +45,35 @@ class TallyTest {
             "hq's \"leave boats\" gave way to north's \"join boats\" at ana.");
   }
 
+  @Test
+  void whatADeviceSaysThatItHasObeyedStandsWithoutItsInstruction() {
+    meet();
+    String word = "{\"stamp\":\"1\",\"result\":\"done\",\"joins\":true,\"coordinator\":\"north\"}";
+    valley.board.take(new Board.Post("obeyed+ana+boats", "ana", "2", word, 0));
+    valley.board.take(new Board.Post("obeyed+ana+evac", "ben", "2", word, 0));
+    assertThat(review().lines()).containsExactly("join boats: done by ana");
+
+    obeyed("hq", "3", new Instruction.Leave(List.of()));
+    assertThat(review().lines()).containsExactly("leave boats: done by ana");
+  }
+
+  @Test
+  void anInstructionThatAMoveHasLeftBehindIsShownUntilItIsGivenAgain() {
+    meet();
+    Outpost port = new Outpost("fleet.port", Set.of());
+    Instruction it = new Instruction("ana", "boats", "hq", new Instruction.Join());
+    port.board.take(new Board.Post(it.key(), "hq", "9", it.text(), 0));
+    Tally before = review();
+    before.reviewFormer(port, "ana");
+    assertThat(before.lines()).singleElement().asString().startsWith("join boats: stranded at ana");
+    assertThat(before.exitStatus()).isOne();
+
+    obeyed("hq", "2", new Instruction.Join());
+    Tally after = review();
+    after.reviewFormer(port, "ana");
+    assertThat(after.lines()).containsExactly("join boats: done by ana");
+  }
+
   private void obeyed(String coordinator, String stamp, Instruction.Wish wish) {
     Instruction it = new Instruction("ana", "boats", coordinator, wish);
     String answer = "{\"stamp\":\"%s\",\"result\":\"done\"}".formatted(stamp);

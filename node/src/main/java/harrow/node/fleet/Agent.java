@@ -33,7 +33,7 @@ public final class Agent {
         fleet.isEmpty()
             ? null
             : new Visit(host.switchboard(), me, fleet, key -> isAbout(me, key), host::wake);
-    rounds = list == null ? null : new Rounds(host, without(fleet, list.groups()));
+    rounds = list == null ? null : new Rounds(host, without(fleet, list.groups()), list);
     if (rounds instanceof Rounds visits) {
       host.switchboard()
           .whenJoined(group -> {

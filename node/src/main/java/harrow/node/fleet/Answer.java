@@ -1,5 +1,6 @@
 package harrow.node.fleet;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Optional;
@@ -16,7 +17,9 @@ public record Answer(String stamp, Result result, String reason) {
     /** A later word on that group stands: an instruction, or one at the device. */
     OVERTAKEN,
     /** The device goes on trying, and answers again if it succeeds. */
-    REFUSED;
+    REFUSED,
+    /** It lies at a site that the device has left. Only a coordinator finds this. */
+    STRANDED;
 
     public String word() {
       return name().toLowerCase(Locale.ROOT);
@@ -28,8 +31,12 @@ public record Answer(String stamp, Result result, String reason) {
   }
 
   String text() {
+    return json().toString();
+  }
+
+  ObjectNode json() {
     var json = Documents.create().put("stamp", stamp).put("result", result.word());
-    return (reason.isEmpty() ? json : json.put("reason", reason)).toString();
+    return reason.isEmpty() ? json : json.put("reason", reason);
   }
 
   static Optional<Answer> parse(String text) {

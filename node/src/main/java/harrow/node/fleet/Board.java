@@ -26,6 +26,7 @@ public final class Board {
   static final String REPORT = "report";
   static final String INSTRUCTION = "instruction";
   static final String ANSWER = "answer";
+  static final String OBEYED = "obeyed";
 
   /** Four times what a coordinator needs to give 64 devices a credential and 40 groups each. */
   private static final int MAX_CHARS_OF_AUTHOR = 2 << 20;
@@ -95,6 +96,14 @@ public final class Board {
         .filter(answer -> answer.stamp().equals(given.stamp()));
   }
 
+  /** What that device says that it has obeyed, of the instructions that are not on this board. */
+  public Stream<Obeyed> obeyedBesides(String device) {
+    List<String> here = instructionsFor(device).map(Instruction.Given::stamp).toList();
+    return under(key(OBEYED, device, ""))
+        .flatMap(post -> Obeyed.parse(post.key, post.text).stream())
+        .filter(it -> !here.contains(it.given().stamp()));
+  }
+
   private Stream<Post> under(String prefix) {
     return posts.subMap(prefix, prefix + Character.MAX_VALUE).values().stream();
   }
@@ -114,6 +123,7 @@ public final class Board {
     return switch (parts.getFirst()) {
       case REPORT -> parts.size() == 2 ? parts.get(1) : "";
       case ANSWER -> parts.size() == 4 ? parts.get(1) : "";
+      case OBEYED -> parts.size() == 3 ? parts.get(1) : "";
       case INSTRUCTION -> parts.size() == 4 ? parts.get(3) : "";
       default -> "";
     };

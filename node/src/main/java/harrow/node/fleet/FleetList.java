@@ -1,5 +1,8 @@
 package harrow.node.fleet;
 
+import java.util.Map;
+import java.util.stream.Stream;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.JsonNode;
 import harrow.crypto.Names;
 import harrow.crypto.SavedText;
@@ -15,8 +18,18 @@ public record FleetList(List<Device> devices) {
    *
    * @param site empty if it has no label
    * @param fleet the group in which it reports
+   * @param former those in which it did before, where instructions for it may lie
    */
-  public record Device(String name, String site, String fleet) {}
+  public record Device(String name, String site, String fleet, List<String> former) {
+    public Device(String name, String site, String fleet) {
+      this(name, site, fleet, List.of());
+    }
+
+    private Device after(Device earlier) {
+      Stream<String> all = Stream.concat(earlier.former.stream(), Stream.of(earlier.fleet));
+      return new Device(name, site, fleet, all.filter(it -> !it.equals(fleet)).distinct().toList());
+    }
+  }
 
   /** Every fleet group's name begins so. */
   public static final String PREFIX = "fleet.";
@@ -47,7 +60,16 @@ public record FleetList(List<Device> devices) {
     return new Device(
         Names.checkNode(row.path("name").asText()),
         row.path("site").asText(),
-        checkGroup(row.path("fleet").asText()));
+        checkGroup(row.path("fleet").asText()),
+        Documents.texts(row, "former").stream().map(FleetList::checkGroup).toList());
+  }
+
+  /** The same, with the groups that each device had in that list as its former ones. */
+  public FleetList after(FleetList earlier) {
+    Map<String, Device> before =
+        earlier.devices.stream().collect(Collectors.toMap(Device::name, it -> it, (one, _) -> one));
+    return new FleetList(
+        devices.stream().map(it -> it.after(before.getOrDefault(it.name, it))).toList());
   }
 
   public List<String> groups() {
@@ -57,12 +79,11 @@ public record FleetList(List<Device> devices) {
   /** It has a line for each device, so that grep and diff are of use. */
   public String text() {
     return devices.stream()
-        .map(each ->
-            Documents.create()
-                .put("name", each.name)
-                .put("site", each.site)
-                .put("fleet", each.fleet)
-                .toString())
+        .map(each -> {
+          ObjectNode row = Documents.create().put("name", each.name).put("site", each.site);
+          Documents.putTexts(row.put("fleet", each.fleet), "former", each.former);
+          return row.toString();
+        })
         .collect(Collectors.joining(",\n", "{\"devices\":[\n", "\n]}\n"));
   }
 }

@@ -267,6 +267,16 @@ final class Obedience {
         visit.put(nowUs, Answer.keyFor(given.instruction()), answer.text(), Draft.FOR_EVER);
       }
     }
+    inForce.byGroup().forEach((group, entry) -> vouch(nowUs, visit, group, entry));
+  }
+
+  private void vouch(long nowUs, Visit visit, String group, Assignments.Entry entry) {
+    String me = host.identity().name();
+    Given given = Obeyed.given(me, group, entry.joins(), entry.coordinator(), entry.stamp());
+    Obeyed obeyed = new Obeyed(given, answerToObeyed(given));
+    if (!visit.board.at(obeyed.key()).map(Board.Post::text).equals(Optional.of(obeyed.text()))) {
+      visit.put(nowUs, obeyed.key(), obeyed.text(), Draft.FOR_EVER);
+    }
   }
 
   private Answer answerTo(Given given, List<Given> own) {
@@ -281,7 +291,14 @@ final class Obedience {
       return new Answer(stamp, Result.REFUSED, obstacle);
     } else if (!it.group().isEmpty() && overtaker(given, own).orElse(null) instanceof String who) {
       return new Answer(stamp, Result.OVERTAKEN, "it has a later instruction from " + who);
-    } else if (laterWord(it).orElse(null) instanceof String word) {
+    }
+    return answerToObeyed(given);
+  }
+
+  private Answer answerToObeyed(Given given) {
+    Instruction it = given.instruction();
+    String stamp = given.stamp();
+    if (laterWord(it).orElse(null) instanceof String word) {
       return new Answer(stamp, Result.OVERTAKEN, word);
     }
     boolean isSaved =

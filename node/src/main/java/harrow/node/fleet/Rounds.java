@@ -55,12 +55,16 @@ final class Rounds {
   /** When each listed group that is not being visited is due. */
   private final Map<String, Long> dueUs = new LinkedHashMap<>();
 
+  /** The group of each listed device. */
+  private final Map<String, String> homes = new HashMap<>();
+
   private final Map<String, Call> calls = new HashMap<>();
   private final Set<String> joined = new LinkedHashSet<>();
   private long lookUs = Long.MIN_VALUE;
 
-  Rounds(Host host, List<String> groups) {
+  Rounds(Host host, List<String> groups, FleetList list) {
     this.host = host;
+    list.devices().forEach(device -> homes.put(device.name(), device.fleet()));
     me = host.identity().name();
     groups.forEach(group -> backOffUs.put(group, FIRST_BACK_OFF_US));
     groups.forEach(group -> dueUs.put(group, Long.MIN_VALUE));
@@ -115,7 +119,7 @@ final class Rounds {
   private void endFinished(long nowUs) {
     for (Iterator<Map.Entry<String, Call>> all = calls.entrySet().iterator(); all.hasNext(); ) {
       Map.Entry<String, Call> each = all.next();
-      if (isFinished(nowUs, each.getValue())) {
+      if (isFinished(nowUs, each.getKey(), each.getValue())) {
         end(nowUs, each.getKey(), each.getValue().visit);
         all.remove();
       }
@@ -131,9 +135,9 @@ final class Rounds {
     visit.close(nowUs);
   }
 
-  private boolean isFinished(long nowUs, Call call) {
+  private boolean isFinished(long nowUs, String group, Call call) {
     Visit visit = call.visit;
-    call.isNeeded = visit.isShared() || awaitsAnswer(visit.board);
+    call.isNeeded = visit.isShared() || awaitsAnswer(group, visit.board);
     call.neededUs = call.isNeeded ? nowUs : call.neededUs;
     long quietUs = nowUs - Math.max(call.neededUs, visit.newsUs());
     boolean hasFetched = visit.hasCompany() && visit.isInformed() && quietUs >= QUIET_US;
@@ -141,10 +145,12 @@ final class Rounds {
     return hasFetched || quietUs >= HEAL_US || nowUs - call.neededUs >= 12 * HEAL_US;
   }
 
-  private boolean awaitsAnswer(Board board) {
+  /** A device that has moved will never answer here. */
+  private boolean awaitsAnswer(String group, Board board) {
     Map<String, Integer> revoked = host.switchboard().protocol().bulk().revoked();
     return board
         .instructions()
+        .filter(given -> homes.getOrDefault(given.instruction().device(), group).equals(group))
         .anyMatch(given ->
             !revoked.containsKey(given.instruction().device()) && board.answerTo(given).isEmpty());
   }

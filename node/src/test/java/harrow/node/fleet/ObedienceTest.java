@@ -304,6 +304,22 @@ class ObedienceTest {
     assertThat(ana.groups()).containsExactly("ops");
   }
 
+  @Test
+  void whatWasObeyedIsShownAfterItsCoordinatorIsRevokedAndAtTheDevicesNextSite() {
+    Given join = north.instruct(ana, "boats", JOIN);
+    Obeyed done = new Obeyed(join, answerTo(join));
+    assertThat(hq.boardOf(ana).obeyedBesides("ana")).isEmpty();
+
+    hq.switchboard().protocol().revoke(region.nowUs, region.ca.revoke("north").encode());
+    region.run(HEAL_US);
+    assertThat(hq.boardOf(ana).obeyedBesides("ana")).containsExactly(done);
+
+    ana.fleet = "fleet.port";
+    ana.restart();
+    region.run(HEAL_US);
+    assertThat(hq.boardOf(ana).obeyedBesides("ana")).containsExactly(done);
+  }
+
   private Answer answerTo(Given given) {
     return hq.boardOf(ana).answerTo(given).orElseThrow();
   }
