@@ -1,5 +1,6 @@
 package harrow.cli;
 
+import harrow.cli.archive.ArchiveCommand;
 import harrow.cli.ca.CaCommand;
 import harrow.cli.demo.DemoCommand;
 import harrow.cli.fleet.AssignCommand;
@@ -55,6 +56,7 @@ public final class Main {
           ValuesCommand.class,
           ReceiptsCommand.class,
           GetCommand.class,
+          ArchiveCommand.class,
           LeaveCommand.class,
           StatusCommand.class,
           NetcheckCommand.class,

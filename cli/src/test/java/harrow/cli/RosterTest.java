@@ -113,7 +113,7 @@ class RosterTest {
   void aCoordinatorsListRemembersWhereADeviceWas() throws IOException {
     for (String site : List.of("port", "valley", "hill")) {
       roster("name,groups,site,coordinators\nana,ops,hq,ana\nben,ops," + site + ",ana\n");
-      succeed(APPLY);
+      assertThat(run(APPLY).exit()).isZero();
     }
 
     assertThat(FleetList.read(fleetOf("ana").list()).devices().getLast().former())

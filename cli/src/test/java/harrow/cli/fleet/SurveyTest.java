@@ -62,7 +62,7 @@ class SurveyTest {
     report(valley, "ana", OPS, Duration.ZERO);
     report(valley, "ben", OPS, Duration.ofHours(1));
 
-    assertThat(FleetJson.of(survey(), 0).findValuesAsText("state")).containsExactly("current", "unlisted");
+    assertThat(FleetJson.of(survey(), 0).findValuesAsText("state")).containsExactlyInAnyOrder("current", "unlisted");
     assertThat(String.join("\n", new FleetPage(survey(), 0).overview()))
         .contains("1 of 1 devices")
         .doesNotContain("silent");

@@ -1,5 +1,7 @@
 package harrow.node.clients;
 
+import harrow.node.store.MachineTime;
+import harrow.store.Limits;
 import harrow.store.PostReader;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -230,7 +232,13 @@ class OnceTest {
 
   private Pair.Client join(Switchboard node, String name) {
     var identity = net.identities.get(name);
-    disks.add(new InlineStore(directory.resolve(name + disks.size()), identity, () -> net.nowUs));
+    disks.add(
+        new InlineStore(
+            directory.resolve(name + disks.size()),
+            identity,
+            new MachineTime(() -> net.nowUs, () -> net.nowUs, "boot", 0),
+            Entropy.seeded(-disks.size()),
+            Limits.DEFAULT));
     node.useStore(disks.getLast(), identity.authority(), Entropy.seeded(disks.size()));
     return net.join(node);
   }

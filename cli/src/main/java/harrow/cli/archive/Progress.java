@@ -1,0 +1,94 @@
+package harrow.cli.archive;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import harrow.store.kept.MessageId;
+import harrow.store.kept.Spans;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How far a record has come. It follows from the lines alone, whether they are being written or
+ * read back, so no kill can leave it at odds with them.
+ */
+final class Progress {
+  /** A message that is not proved must not stand in for the true one with its id. */
+  private record Feed(String author, long nonce, boolean isProved) {}
+
+  /** When each message expires whose file is still to be fetched, by its id. */
+  final Map<String, Long> owedFiles = new LinkedHashMap<>();
+
+  String group = "";
+  String recorder = "";
+
+  /** Where to follow the kept messages from. */
+  String cursor = "";
+
+  /** Whether the recorder was in the group at its last line. */
+  boolean isPresent;
+
+  /** The last time at which it surely was, or 0. */
+  long presentMs;
+
+  /** Why it has not been since. */
+  String absence = "";
+
+  private final Map<Feed, Spans> kept = new HashMap<>();
+
+  /** Since the last start. A damaged line may have been a message, which is then told again. */
+  private boolean hasDamage;
+
+  /** The line is null if it is damaged. */
+  void take(@Nullable ObjectNode line) {
+    if (line == null) {
+      hasDamage = true;
+      return;
+    }
+    String event = line.path("event").asText();
+    if (event.equals("start")) {
+      absence = isPresent ? "the recorder was killed, or its machine stopped" : absence;
+      isPresent = hasDamage = false;
+      group = line.path("group").asText();
+      recorder = line.path("recorder").asText();
+    }
+    isPresent |= event.equals("view");
+    presentMs = isPresent ? line.path("at_ms").asLong() : presentMs;
+    cursor = hasDamage ? cursor : line.path("cursor").asText(cursor);
+    switch (event) {
+      case "stop" -> {
+        absence = isPresent ? line.path("reason").asText() : absence;
+        isPresent = false;
+      }
+      case "kept" -> onKept(line);
+      case "file" -> owedFiles.remove(line.path("id").asText());
+      default -> {}
+    }
+  }
+
+  private void onKept(ObjectNode line) {
+    MessageId id;
+    try {
+      id = MessageId.parse(line.path("id").asText());
+    } catch (IllegalArgumentException damaged) {
+      hasDamage = true;
+      return;
+    }
+    Feed feed = new Feed(id.author(), id.nonce(), line.path("proved").asBoolean());
+    kept.computeIfAbsent(feed, _ -> new Spans()).add(id.seq());
+    if (line.has("file")) {
+      owedFiles.put(id.text(), line.path("at_ms").asLong() + line.path("expires_ms").asLong());
+    }
+  }
+
+  /** A node whose disk was restored or emptied tells its messages again. */
+  boolean has(String messageId, boolean isProved) {
+    MessageId id = MessageId.parse(messageId);
+    return has(id, true) || has(id, isProved);
+  }
+
+  private boolean has(MessageId id, boolean isProved) {
+    return kept.get(new Feed(id.author(), id.nonce(), isProved)) instanceof Spans numbers
+        && numbers.contains(id.seq());
+  }
+}

@@ -1,0 +1,219 @@
+package harrow.cli.archive;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import harrow.cli.front.Json;
+import harrow.cli.front.KeptWords;
+import harrow.cli.front.ValueWords;
+import harrow.cli.front.Words;
+import harrow.client.Absence;
+import harrow.client.Event;
+import harrow.client.KeptEvent;
+import harrow.client.KeptMessage;
+import harrow.client.StoreEvent;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns what a client is told into the lines of a record. A kept message and the cursor after it
+ * share a line, so each is there exactly once however the process ends. Any thread may call it.
+ */
+final class Recorder implements Closeable {
+  /** A quiet record gets a line this often, which bounds the time that a kill leaves in doubt. */
+  static final long ALIVE_MS = 10_000;
+
+  private static final long STANDSTILL_MS = 3 * ALIVE_MS;
+
+  /** It fails once the record cannot be written. Nothing is written after that, or after a close. */
+  final CompletableFuture<Void> ended = new CompletableFuture<>();
+
+  private final Progress progress = new Progress();
+  private final RecordFile file;
+  private final String group;
+  private final LongSupplier wallMs;
+  private @Nullable Absence absence;
+  private String view = "";
+  private boolean hasStarted;
+  private boolean isDirty;
+
+  Recorder(Path directory, String group, LongSupplier wallMs) throws IOException {
+    this.group = group;
+    this.wallMs = wallMs;
+    file = RecordFile.toAppend(directory, (line, _) -> progress.take(line));
+    if (!progress.group.isEmpty() && !progress.group.equals(group)) {
+      file.close();
+      throw new IOException(
+          "%s is a record of %s: give each group its own --out".formatted(directory, progress.group));
+    }
+  }
+
+  synchronized String cursor() {
+    return progress.cursor;
+  }
+
+  /** See {@link Progress#owedFiles}. */
+  synchronized Map<String, Long> owedFiles() {
+    return Map.copyOf(progress.owedFiles);
+  }
+
+  synchronized void on(Event event) {
+    switch (event) {
+      case Event.Connected(String node) -> {
+        hasStarted = true;
+        ObjectNode start = line("start").put("format", RecordFile.FORMAT).put("group", group);
+        append(start.put("recorder", node).put("cursor", progress.cursor));
+      }
+      case Event.View next -> onView(next);
+      case Event.Message message -> write(message("message", message, Json.event(message)));
+      case Event.Gap gap ->
+          write(list(line("gap").put("reason", gap.reason()), "devices", gap.devices()));
+      case Event.Forgery forgery -> {
+        ObjectNode line = line("forgery").put("from", forgery.from().name());
+        line.put("view", forgery.view());
+        write(forgery.seq() == 0 ? line : line.put("id", idOf(forgery.view(), forgery.seq())));
+      }
+      case Event.Left left ->
+          stop(
+              left.nodeWentAway()
+                  ? "its node was not running"
+                  : "the recorder was put out of the group: " + left.reason());
+      case Event.Disconnected _, Event.Rekeying _, Event.Problem _ -> {}
+    }
+  }
+
+  private void onView(Event.View next) {
+    if (!progress.isPresent && progress.presentMs > 0) {
+      markUnrecorded(progress.absence);
+    }
+    view = next.view();
+    ObjectNode line = list(line("view").put("id", view), "members", Words.names(next.members()));
+    write(absence != null && absence.view().equals(view) ? withMissing(line, absence) : line);
+  }
+
+  /** It comes before its view, and again if the node corrects it. */
+  synchronized void on(Absence latest) {
+    absence = latest;
+    if (progress.isPresent && latest.view().equals(view)) {
+      write(withMissing(line("missing").put("id", view), latest));
+    }
+  }
+
+  private static ObjectNode withMissing(ObjectNode line, Absence absence) {
+    return list(line, "missing", absence.missing()).put("missing_complete", absence.complete());
+  }
+
+  synchronized void on(StoreEvent.Live put) {
+    write(message("value", put.message(), ValueWords.json(put)));
+  }
+
+  private ObjectNode message(String event, Event.Message message, ObjectNode fields) {
+    ObjectNode line = line(event).put("id", idOf(message.view(), message.seq()));
+    line.put("from", message.from().name());
+    return line.setAll(
+        fields.retain("proved", "view", "text", "data", "key", "stamp", "cleared", "presumed"));
+  }
+
+  private static String idOf(String view, long seq) {
+    return view + "#" + seq;
+  }
+
+  synchronized void on(KeptEvent event) {
+    switch (event) {
+      case KeptEvent.Arrived(KeptMessage message, String cursor) -> {
+        if (!progress.has(message.id(), message.proved())) {
+          ObjectNode fields = KeptWords.json(message).remove(List.of("group", "fresh_ms"));
+          write(line("kept").<ObjectNode>setAll(fields).put("cursor", cursor));
+        }
+      }
+      case KeptEvent.Expired gap ->
+          write(
+              list(line("gap").put("reason", gap.reason()), "devices", gap.authors())
+                  .put("cursor", gap.cursor()));
+      case KeptEvent.UpToDate end -> write(line("alive").put("cursor", end.cursor()));
+      case KeptEvent.Failed failed ->
+          write(line("gap").put("reason", "keeping_failed: " + failed.reason()));
+      case KeptEvent.Live _ -> throw new IllegalStateException("a follower is told nothing live");
+    }
+  }
+
+  /** That message's file is whole in the record's directory, unless there is a reason why not. */
+  synchronized void onFile(String id, @Nullable String reason) {
+    ObjectNode line = line("file").put("id", id);
+    write(reason == null ? line : line.put("reason", reason));
+  }
+
+  /** The node has answered, so all that it had told before has been recorded. */
+  synchronized void onAlive() {
+    if (progress.isPresent && Math.abs(wallMs.getAsLong() - progress.presentMs) >= ALIVE_MS / 2) {
+      write(line("alive"));
+    }
+  }
+
+  private void stop(String reason) {
+    write(line("stop").put("reason", reason));
+  }
+
+  private void write(ObjectNode line) {
+    long sinceMs = line.path("at_ms").asLong() - progress.presentMs;
+    if (progress.isPresent && sinceMs > STANDSTILL_MS) {
+      markUnrecorded("the recorder or its node stood still, or the clock was set");
+    }
+    append(line);
+  }
+
+  private void markUnrecorded(String reason) {
+    append(line("unrecorded").put("since_ms", progress.presentMs).put("reason", reason));
+  }
+
+  private void append(ObjectNode line) {
+    if (hasStarted && !ended.isDone()) {
+      try {
+        file.append(line);
+        progress.take(line);
+        isDirty = true;
+      } catch (IOException e) {
+        ended.completeExceptionally(e);
+      }
+    }
+  }
+
+  /** It holds up no writer meanwhile. */
+  void sync() throws IOException {
+    if (takeDirty()) {
+      file.sync();
+    }
+  }
+
+  private synchronized boolean takeDirty() {
+    boolean was = isDirty;
+    isDirty = false;
+    return was;
+  }
+
+  private ObjectNode line(String event) {
+    return JsonNodeFactory.instance.objectNode().put("event", event).put("at_ms", wallMs.getAsLong());
+  }
+
+  private static ObjectNode list(ObjectNode line, String field, List<String> names) {
+    names.forEach(line.putArray(field)::add);
+    return line;
+  }
+
+  /** The node may have told more than has been read, so this is dated at the last line before. */
+  @Override
+  public synchronized void close() throws IOException {
+    if (progress.isPresent) {
+      append(line("stop").put("at_ms", progress.presentMs).put("reason", "the recorder was stopped"));
+    }
+    ended.complete(null);
+    try (file) {
+      sync();
+    }
+  }
+}

@@ -1,0 +1,117 @@
+package harrow.cli.archive;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.dataformat.csv.CsvFactory;
+import com.fasterxml.jackson.dataformat.csv.CsvGenerator;
+import com.fasterxml.jackson.dataformat.csv.CsvSchema;
+import java.io.IOException;
+import java.io.Writer;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Writes a {@link Timeline} as CSV, in which no cell is a formula, and users' text is text. */
+final class Sheet implements Timeline.Sink {
+  private static final Map<String, Function<JsonNode, String>> COLUMNS = new LinkedHashMap<>();
+
+  static {
+    COLUMNS.put("time", it -> it.path("time").asText());
+    for (String field : List.of("group", "event", "id", "from")) {
+      COLUMNS.put(field, it -> word(it.path(field).asText()));
+    }
+    COLUMNS.put("proved", Sheet::proved);
+    COLUMNS.put("sent", it -> it.path("sent").asText());
+    for (String field : List.of("text", "data", "key")) {
+      COLUMNS.put(field, it -> text(it.path(field)));
+    }
+    COLUMNS.put("file", it -> text(it.at("/file/name")));
+    COLUMNS.put("sha256", it -> text(it.at("/file/sha256")));
+    COLUMNS.put("copy", it -> word(copy(it)));
+    for (String field : List.of("members", "missing", "devices")) {
+      COLUMNS.put(field, it -> word(join(it.path(field).valueStream().map(JsonNode::asText), " ")));
+    }
+    COLUMNS.put("until", it -> it.path("until").asText());
+    COLUMNS.put("note", it -> word(note(it)));
+    COLUMNS.put("seen", it -> word(join(it.path("seen").valueStream().map(Sheet::account), " | ")));
+  }
+
+  private final CsvGenerator csv;
+  private final UnaryOperator<String> escape;
+
+  /** Each cell passes through {@code escape}. */
+  Sheet(Writer out, char separator, UnaryOperator<String> escape) throws IOException {
+    this.escape = escape;
+    // Without the mark, Excel takes the file for its locale's encoding.
+    out.write('\uFEFF');
+    csv = new CsvFactory().enable(CsvGenerator.Feature.ALWAYS_QUOTE_STRINGS).createGenerator(out);
+    csv.setSchema(CsvSchema.emptySchema().withColumnSeparator(separator).withLineSeparator("\r\n"));
+    row(List.copyOf(COLUMNS.keySet()));
+  }
+
+  @Override
+  public void take(ObjectNode entry) throws IOException {
+    row(COLUMNS.values().stream().map(cell -> escape.apply(cell.apply(entry))).toList());
+  }
+
+  private void row(List<String> cells) throws IOException {
+    csv.writeArray(cells.toArray(String[]::new), 0, cells.size());
+  }
+
+  void flush() throws IOException {
+    csv.flush();
+  }
+
+  /** Quotes stop no spreadsheet from running "=…", or from making "007" or "May 5" a number. */
+  private static String text(JsonNode value) {
+    return value.isMissingNode() ? "" : "'" + value.asText();
+  }
+
+  /** A name or a reason needs the apostrophe only if it does not begin with a letter. */
+  private static String word(String value) {
+    return value.isEmpty() || Character.isLetter(value.charAt(0)) ? value : "'" + value;
+  }
+
+  private static String proved(JsonNode entry) {
+    List<String> words = entry.path("seen").findValuesAsText("proved").stream().distinct().toList();
+    return words.isEmpty() ? "" : words.size() > 1 ? "by some" : words.contains("true") ? "yes" : "no";
+  }
+
+  private static String copy(JsonNode entry) {
+    return Stream.concat(
+            entry.path("seen").findValuesAsText("copy").stream(),
+            entry.path("seen").findValuesAsText("no_copy").stream().map(why -> "none: " + why))
+        .findFirst()
+        .orElse("");
+  }
+
+  private static String note(JsonNode entry) {
+    return join(
+        Stream.of(
+            entry.path("reason").asText(),
+            entry.path("missing_complete").asBoolean(true) ? "" : "more may be missing",
+            entry.path("cleared").asBoolean() ? "cleared" : "",
+            entry.path("presumed").asBoolean() ? "presumed" : ""),
+        ", ");
+  }
+
+  private static String account(JsonNode seen) {
+    return join(
+        Stream.of(
+            seen.path("by").asText(),
+            seen.path("time").asText(),
+            seen.path("proved").asBoolean(true) ? "" : "unproved",
+            seen.path("late").asBoolean() ? "late" : "",
+            seen.has("unordered") ? "unordered" : "",
+            seen.has("conflicts") ? "conflicts" : ""),
+        " ");
+  }
+
+  private static String join(Stream<String> parts, String between) {
+    return parts.filter(it -> !it.isEmpty()).collect(Collectors.joining(between));
+  }
+}

@@ -1,0 +1,227 @@
+package harrow.cli.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.dataformat.csv.CsvMapper;
+import com.fasterxml.jackson.dataformat.csv.CsvSchema;
+import harrow.client.Event;
+import harrow.client.KeptEvent;
+import harrow.client.KeptFile;
+import harrow.client.KeptMessage;
+import harrow.client.Member;
+import harrow.client.Payload;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The test plays the node. */
+class RecordTest {
+  private static final Member CY = Member.parse("cy/1");
+  private static final String FEED = "cy.0123456789abcdef.";
+
+  @TempDir private Path dir;
+  private long nowMs = 1000;
+
+  @Test
+  void aKillAtAnyByteLosesAndRepeatsNoKeptMessage() throws IOException {
+    follow("whole", 3);
+    byte[] whole = Files.readAllBytes(fileOf("whole"));
+    Files.createDirectory(dir.resolve("cut"));
+    for (int bytes = 0; bytes <= whole.length; bytes += 7) {
+      Files.write(fileOf("cut"), Arrays.copyOf(whole, bytes));
+      follow("cut", 4);
+      assertThat(texts(export("cut"))).containsExactly("1", "2", "3", "4");
+    }
+  }
+
+  @Test
+  void aDamagedLineIsShownAndItsMessageIsAskedForAgain() throws IOException {
+    follow("hq", 3);
+    Files.writeString(fileOf("hq"), Files.readString(fileOf("hq")).replace("\"text\":\"2\"", "\0\0"));
+    follow("hq", 3);
+
+    assertThat(texts(export("hq"))).containsExactlyInAnyOrder("1", "2", "3");
+    assertThat(only("damaged", export("hq"))).hasSize(1);
+  }
+
+  @Test
+  void anUnprovedMessageDoesNotSilenceTheTrueOneWithItsId() throws IOException {
+    try (Recorder hq = start("hq")) {
+      hq.on(kept(1, "forged", false, Optional.empty()));
+      hq.on(kept(1, "true", true, Optional.empty()));
+      hq.on(kept(1, "true", false, Optional.empty()));
+    }
+    assertThat(texts(export("hq"))).containsExactly("forged", "true");
+  }
+
+  @Test
+  void eachKindOfAbsenceIsMarkedFromTheLastSignOfLife() throws IOException {
+    byte[] atKill;
+    try (Recorder hq = start("hq")) {
+      nowMs = 11_000;
+      hq.onAlive();
+      atKill = Files.readAllBytes(fileOf("hq"));
+    }
+    Files.write(fileOf("hq"), atKill);
+    nowMs = 20_000;
+    try (Recorder hq = start("hq")) {
+      nowMs = 21_000;
+      hq.on(new Event.Left("ops", Event.Left.DISCONNECTED, false));
+      nowMs = 25_000;
+      enter(hq, "hq");
+      nowMs = 59_000;
+      hq.onAlive();
+    }
+
+    assertThat(only("unrecorded", export("hq")))
+        .map(it -> "%s %s %s".formatted(seconds(it, "time"), seconds(it, "until"), it.get("reason").asText()))
+        .containsExactly(
+            "11 20 the recorder was killed, or its machine stopped",
+            "21 25 its node was not running",
+            "25 59 the recorder or its node stood still, or the clock was set");
+    assertThat(export("hq").getFirst().get("event").asText()).isEqualTo("begin");
+    assertThat(export("hq").getLast().get("event").asText()).isEqualTo("end");
+  }
+
+  @Test
+  void recordsAreMergedByIdUnlessTheyDiffer() throws IOException {
+    try (Recorder hq = start("hq");
+        Recorder valley = start("valley")) {
+      valley.on(plain(1, "go", true));
+      nowMs++;
+      hq.on(plain(1, "go", false));
+      hq.on(plain(2, "left", false));
+      valley.on(plain(2, "right", false));
+      hq.on(kept(1, "map", true, Optional.of(new KeptFile("../map.pdf", 1, "00"))));
+    }
+
+    List<Map<String, String>> rows = sheet("hq", "valley", "hq");
+    assertThat(rows)
+        .filteredOn(row -> !row.get("text").isEmpty())
+        .map(row -> row.get("text") + " " + row.get("proved") + " " + row.get("copy"))
+        .containsExactly("'go by some ", "'left no ", "'map yes none: it has yet to come", "'right no ");
+    assertThat(rows)
+        .map(row -> row.get("seen"))
+        .contains("valley 1970-01-01T00:00:01.000Z | hq 1970-01-01T00:00:01.001Z unproved");
+    assertThat(only("view", export("hq", "valley"))).hasSize(1);
+  }
+
+  @Test
+  void usersTextStaysText() throws IOException {
+    List<String> texts = List.of("=1+1", " @x", "007", "May 5", "a,\"b\"\r\n=2", "'", "", "\033ü\u2028");
+    try (Recorder hq = start("hq")) {
+      texts.forEach(text -> hq.on(plain(texts.indexOf(text) + 1, text, true)));
+    }
+
+    assertThat(texts(export("hq"))).isEqualTo(texts);
+    assertThat(sheet("hq"))
+        .filteredOn(row -> row.get("event").equals("message"))
+        .map(row -> row.get("text"))
+        .isEqualTo(texts.stream().map(text -> "'" + text).toList());
+  }
+
+  @Test
+  void theFirstFormatIsReadAndALaterOneIsLeftAlone() throws IOException {
+    String record =
+        """
+        {"event":"start","at_ms":1,"format":1,"group":"ops","recorder":"hq","cursor":""}
+        {"event":"kept","at_ms":2,"id":"cy.0123456789abcdef.1","from":"cy","proved":true,"late":false,"sent_ms":1,"received_ms":2,"expires_ms":9,"text":"old","cursor":"1"}
+        """;
+    Files.createDirectory(dir.resolve("hq"));
+    Files.writeString(fileOf("hq"), record);
+    follow("hq", 2);
+    assertThat(texts(export("hq"))).containsExactly("old", "2");
+    assertThatThrownBy(() -> new Recorder(dir.resolve("hq"), "medics", () -> 0)).hasMessageContaining("a record of ops");
+
+    Files.writeString(fileOf("hq"), record.replace("\"format\":1", "\"format\":2"));
+    assertThatThrownBy(() -> start("hq")).hasMessageContaining("later version");
+  }
+
+  /** Tells it the messages after its cursor, up to that one. */
+  private void follow(String site, int last) throws IOException {
+    try (Recorder recorder = start(site)) {
+      for (int seq = Integer.parseInt("0" + recorder.cursor()) + 1; seq <= last; seq++) {
+        recorder.on(kept(seq, "" + seq, true, Optional.empty()));
+      }
+    }
+  }
+
+  private Recorder start(String site) throws IOException {
+    Recorder recorder = new Recorder(dir.resolve(site), "ops", () -> nowMs);
+    enter(recorder, site);
+    return recorder;
+  }
+
+  private static void enter(Recorder recorder, String site) {
+    recorder.on(new Event.Connected(site));
+    recorder.on(new Event.View("ops", "v", CY, List.of(CY), List.of(), "", 1));
+  }
+
+  private static Event plain(int seq, String text, boolean proved) {
+    OptionalLong none = OptionalLong.empty();
+    return new Event.Message("ops", "v", seq, CY, proved, new Payload.Text(text), none, none);
+  }
+
+  private KeptEvent kept(int seq, String text, boolean proved, Optional<KeptFile> file) {
+    Instant now = Instant.ofEpochMilli(nowMs);
+    return new KeptEvent.Arrived(
+        new KeptMessage("ops", FEED + seq, "cy", proved, now, now, false, Duration.ofHours(1), Optional.empty(), file, new Payload.Text(text)),
+        "" + seq);
+  }
+
+  private Path fileOf(String site) {
+    return dir.resolve(site).resolve(RecordFile.NAME);
+  }
+
+  private void export(Timeline.Sink sink, String... sites) throws IOException {
+    try (Timeline timeline = new Timeline()) {
+      for (String site : sites) {
+        timeline.add(dir.resolve(site));
+      }
+      timeline.writeTo(sink);
+    }
+  }
+
+  private List<JsonNode> export(String... sites) throws IOException {
+    List<JsonNode> entries = new ArrayList<>();
+    export(entries::add, sites);
+    return entries;
+  }
+
+  private List<Map<String, String>> sheet(String... sites) throws IOException {
+    StringWriter text = new StringWriter();
+    Sheet sheet = new Sheet(text, ',', it -> it);
+    export(sheet, sites);
+    sheet.flush();
+    return new CsvMapper()
+        .readerForMapOf(String.class)
+        .with(CsvSchema.emptySchema().withHeader())
+        .<Map<String, String>>readValues(text.toString().substring(1))
+        .readAll();
+  }
+
+  private static List<JsonNode> only(String event, List<JsonNode> entries) {
+    return entries.stream().filter(it -> it.get("event").asText().equals(event)).toList();
+  }
+
+  private static List<String> texts(List<JsonNode> entries) {
+    return entries.stream().filter(it -> it.has("text")).map(it -> it.get("text").asText()).toList();
+  }
+
+  private static long seconds(JsonNode entry, String field) {
+    return Instant.parse(entry.get(field).asText()).getEpochSecond();
+  }
+}
