@@ -38,6 +38,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [A TAK server at every site](tak-server.md)
 - [Where a send's token lives](send-tokens.md)
 - [What a killed TAK server had read](tak-outbox.md)
+- [A record that a kill cannot spoil](archive.md)
 - [Kept messages say what is known](kept-messages-say-what-is-known.md)
 - [Forks in an author's history](forks.md)
 - [Keys on time](keys-on-time.md)

@@ -72,3 +72,13 @@ Twelve native nodes at three sites, with clocks 3 days fast and 400 days slow, w
 | B1965 | Every instruction had an `age_s` of 0, since one fast clock had pulled the group's ahead. | A value that never expires has no age, so the field is gone. |
 
 B1962 and B1963 were found by reading, and shown on the simulated clock.
+
+## What `assign` left out
+
+Three faults of that day were at first only documented.
+
+| what was wrong | options | cure |
+| --- | --- | --- |
+| What a moved device had obeyed, or a revoked coordinator had ordered, was in force and not shown. | Put it in the report: that is repeated every ten minutes, within 100 bytes a minute. Put it in the answer: that shares its key with the coordinator's next instruction. | The device writes one more value for each group, once, and again at its next site. An idle device pays nothing, and an instruction costs three puts where it cost two. |
+| What a moved device had not obeyed vanished, and `assign` exited with 0. The coordinator also stayed at the old site for ever, awaiting the answer. | Visit every site for each `assign DEVICE`: 6 to 10 s at 200 sites. | `ca apply` notes a device's former groups in the coordinator's list, and `assign` reads those too. |
+| A device that the list no longer had was `silent` for a year, until its last report expired. | Hide it: that also hides one that the list has yet to gain. | It is `unlisted`, and counts in no total. |

@@ -64,7 +64,7 @@ class SurveyTest {
 
     assertThat(FleetJson.of(survey(), 0).findValuesAsText("state")).containsExactlyInAnyOrder("current", "unlisted");
     assertThat(String.join("\n", new FleetPage(survey(), 0).overview()))
-        .contains("1 of 1 devices")
+        .contains("1 of 1 device,")
         .doesNotContain("silent");
     assertThat(String.join("\n", new FleetPage(survey(), 0).details())).containsPattern("ben .*unlisted");
   }
