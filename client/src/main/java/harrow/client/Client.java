@@ -197,7 +197,8 @@ public final class Client implements AutoCloseable {
                     Wire.text(json, "id"),
                     KeptWire.sent(json),
                     outcome,
-                    json.path("repeat").asBoolean(), json.path("may_repeat").asBoolean()));
+                    json.path("repeat").asBoolean(),
+                    json.path("may_repeat").asBoolean()));
     Route route = checked -> session.send(checked, fields, onSaved);
     var _ =
         (mayWait ? send(send.resending(0), route) : trySend(send.resending(0), route))

@@ -13,4 +13,9 @@ import java.util.concurrent.CompletableFuture;
  * @param mayRepeat whether the node could not rule out that a disk which it has lost had used that
  *     token. A device that has had the first copy is then not told of this one.
  */
-public record Saved(String id, Instant sent, CompletableFuture<Outcome> outcome, boolean repeat, boolean mayRepeat) {}
+public record Saved(
+    String id,
+    Instant sent,
+    CompletableFuture<Outcome> outcome,
+    boolean repeat,
+    boolean mayRepeat) {}

@@ -301,8 +301,7 @@ public final class Kept {
   void onCommit() {
     recollection.onCommit();
     live.onCommit(loaded == null ? List.of() : loaded.writer.takeSent());
-    if (changed
-        && loaded instanceof Loaded(Posts posts, PostWriter _, Receipts receipts)) {
+    if (changed && loaded instanceof Loaded(Posts posts, PostWriter _, Receipts receipts)) {
       changed = false;
       Arrivals arrivals = posts.arrivals;
       context

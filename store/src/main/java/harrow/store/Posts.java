@@ -1,10 +1,10 @@
 package harrow.store;
 
-import harrow.store.kept.MessageId;
 import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.protocol.api.Belonging;
 import harrow.store.kept.Attachment;
+import harrow.store.kept.MessageId;
 import harrow.store.kept.Post;
 import harrow.store.kept.Spans;
 import java.util.ArrayList;
@@ -52,7 +52,12 @@ final class Posts {
   private boolean owesOffer;
   private boolean hasDamage;
 
-  Posts(Replicas.Context context, Records records, Reach reach, Recollection recollection, Supplier<Belonging> belonging) {
+  Posts(
+      Replicas.Context context,
+      Records records,
+      Reach reach,
+      Recollection recollection,
+      Supplier<Belonging> belonging) {
     this.reach = reach;
     this.context = context;
     this.records = records;

@@ -57,9 +57,7 @@ final class Recollection {
   }
 
   void advance() {
-    if (!hasView
-        && exchange.hasCompany()
-        && reach.hasAllOf(records.self().name(), reach.view())) {
+    if (!hasView && exchange.hasCompany() && reach.hasAllOf(records.self().name(), reach.view())) {
       hasView = true;
       isUncommitted = true;
       pendingSinceUs = NEVER;
@@ -107,6 +105,7 @@ final class Recollection {
     return posts.feeds.of(records.self().name()).stream()
         .filter(feed -> feed.header.kind() == kind && !posts.feeds.isVoid(feed))
         .filter(feed -> feed.idleUs(records.nowUs()) < Tokens.GRACE_US)
-        .anyMatch(feed -> feed.had.firstAbsent(1) <= Math.max(feed.extent.lastSeq, feed.expiredSeq));
+        .anyMatch(
+            feed -> feed.had.firstAbsent(1) <= Math.max(feed.extent.lastSeq, feed.expiredSeq));
   }
 }

@@ -60,7 +60,10 @@ public final class Tokens {
    * transaction. It may throw a {@link Refusal}.
    */
   public Sent once(
-      String token, Body plain, PostWriter.@Nullable Manifest file, Function<Body, LivePost> store) {
+      String token,
+      Body plain,
+      PostWriter.@Nullable Manifest file,
+      Function<Body, LivePost> store) {
     Body body = new Body(plain.payload(), plain.keepS(), plain.key(), null, idOf(token));
     if (!notes.has(body.token())) {
       if (notes.isFull()) {

@@ -1,7 +1,6 @@
 package harrow.tak;
 
 import harrow.client.Stamp;
-import org.jspecify.annotations.Nullable;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -12,12 +11,14 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The markers, deletions and chat that the node has yet to save. TAK has no acknowledgements, so a
  * client never repeats one: each is tried until it is saved or stale, and its sender is told of any
  * trouble. A deletion is tried even then, since its marker would stay. Chat is saved in order, and
- * so are the changes of each marker. Each is in {@link Unsaved} too, for the next run to go on with.
+ * so are the changes of each marker. Each is in {@link Unsaved} too, for the next run to go on
+ * with.
  */
 final class Outbox {
   /** Overflow refuses the new event. */

@@ -1,8 +1,5 @@
 package harrow.tak;
 
-import java.time.Instant;
-import java.util.HashSet;
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import harrow.client.Event;
@@ -14,13 +11,16 @@ import harrow.client.StoreEvent;
 import harrow.client.Value;
 import harrow.tak.Cot.Kind;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries events between the clients' {@link Picture} and the group. A position is shown at once.
@@ -124,7 +124,8 @@ final class SharedMap {
       return false;
     }
     stamps.put(uid, stamp);
-    var _ = author.equals(group.device()) ? changedElsewhere.remove(uid) : changedElsewhere.add(uid);
+    var _ =
+        author.equals(group.device()) ? changedElsewhere.remove(uid) : changedElsewhere.add(uid);
     return true;
   }
 
@@ -146,9 +147,7 @@ final class SharedMap {
         informed.complete(null);
       }
       case StoreEvent.CaughtUp _ -> informed.complete(null);
-      case StoreEvent.SnapshotBegin _,
-          StoreEvent.SnapshotEnd _,
-          StoreEvent.Conflict _ -> {}
+      case StoreEvent.SnapshotBegin _, StoreEvent.SnapshotEnd _, StoreEvent.Conflict _ -> {}
     }
   }
 

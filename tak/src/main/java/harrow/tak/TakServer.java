@@ -1,9 +1,9 @@
 package harrow.tak;
 
-import harrow.crypto.SavedText;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import harrow.crypto.SavedText;
 import harrow.serving.NettyLog;
 import harrow.serving.Port;
 import io.netty.channel.Channel;

@@ -26,8 +26,9 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
- * The {@link Outbox} on disk, a file for each event, so that a kill of the server loses none. A file
- * is synced only if its event has to wait, since until then its sender has been promised nothing.
+ * The {@link Outbox} on disk, a file for each event, so that a kill of the server loses none. A
+ * file is synced only if its event has to wait, since until then its sender has been promised
+ * nothing.
  */
 final class Unsaved implements AutoCloseable {
   private static final String FORMAT = "1";

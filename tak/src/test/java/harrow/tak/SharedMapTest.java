@@ -1,11 +1,5 @@
 package harrow.tak;
 
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.time.Instant;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.io.TempDir;
 import static harrow.tak.Events.parse;
 import static harrow.tak.Events.xml;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -22,14 +16,20 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The races that real nodes seldom show. The test plays the node. */
 class SharedMapTest implements SharedMap.Group {

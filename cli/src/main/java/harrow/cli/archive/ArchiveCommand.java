@@ -68,7 +68,11 @@ public final class ArchiveCommand implements Callable<Integer> {
               .follow(name, recorder.cursor(), recorder::on)
               .ended()
               .exceptionally(refusal -> fail(recorder, refusal));
-      keepUp(client, name, recorder, new FileFetcher(out, name, client.keeping(), recorder, log::println));
+      keepUp(
+          client,
+          name,
+          recorder,
+          new FileFetcher(out, name, client.keeping(), recorder, log::println));
       return 0;
     } finally {
       log.drain();
@@ -80,7 +84,10 @@ public final class ArchiveCommand implements Callable<Integer> {
     CompletableFuture<?> probe = CompletableFuture.completedFuture(null);
     for (long ms = 0; !recorder.ended.isDone(); ms += TICK_MS) {
       if (mustJoin.getAndSet(false)) {
-        var _ = client.join(name).handle((_, refusal) -> refusal == null ? null : onRefusal(recorder, refusal));
+        var _ =
+            client
+                .join(name)
+                .handle((_, refusal) -> refusal == null ? null : onRefusal(recorder, refusal));
       }
       if (ms % Recorder.ALIVE_MS == 0 && probe.isDone()) {
         probe = client.checkBelongs(name).thenRun(recorder::onAlive);
@@ -116,7 +123,9 @@ public final class ArchiveCommand implements Callable<Integer> {
       log.println("recording " + view.group() + " in " + out);
     } else if (event instanceof Event.Left left) {
       isRecording = false;
-      log.println("not recording: " + (left.nodeWentAway() ? "the node is away" : Words.plain(left.reason())));
+      log.println(
+          "not recording: "
+              + (left.nodeWentAway() ? "the node is away" : Words.plain(left.reason())));
       if (left.reason().equals(Event.Left.SLOW)) {
         mustJoin.set(true);
       } else if (!HarrowException.PASSING.contains(left.reason())) {

@@ -32,7 +32,8 @@ final class FileFetcher {
   private static final long LONGEST_REST_S = 16;
 
   private final ScheduledExecutorService threads =
-      Executors.newScheduledThreadPool(AT_ONCE, Thread.ofPlatform().name("files").daemon().factory());
+      Executors.newScheduledThreadPool(
+          AT_ONCE, Thread.ofPlatform().name("files").daemon().factory());
   private final Set<String> begun = ConcurrentHashMap.newKeySet();
   private final Path directory;
   private final String group;
@@ -40,7 +41,8 @@ final class FileFetcher {
   private final Recorder recorder;
   private final Consumer<String> log;
 
-  FileFetcher(Path directory, String group, Keeping keeping, Recorder recorder, Consumer<String> log) {
+  FileFetcher(
+      Path directory, String group, Keeping keeping, Recorder recorder, Consumer<String> log) {
     this.directory = directory;
     this.group = group;
     this.keeping = keeping;

@@ -30,7 +30,9 @@ final class Recorder implements Closeable {
 
   private static final long STANDSTILL_MS = 3 * ALIVE_MS;
 
-  /** It fails once the record cannot be written. Nothing is written after that, or after a close. */
+  /**
+   * It fails once the record cannot be written. Nothing is written after that, or after a close.
+   */
   final CompletableFuture<Void> ended = new CompletableFuture<>();
 
   private final Progress progress = new Progress();
@@ -49,7 +51,8 @@ final class Recorder implements Closeable {
     if (!progress.group.isEmpty() && !progress.group.equals(group)) {
       file.close();
       throw new IOException(
-          "%s is a record of %s: give each group its own --out".formatted(directory, progress.group));
+          "%s is a record of %s: give each group its own --out"
+              .formatted(directory, progress.group));
     }
   }
 
@@ -197,7 +200,10 @@ final class Recorder implements Closeable {
   }
 
   private ObjectNode line(String event) {
-    return JsonNodeFactory.instance.objectNode().put("event", event).put("at_ms", wallMs.getAsLong());
+    return JsonNodeFactory.instance
+        .objectNode()
+        .put("event", event)
+        .put("at_ms", wallMs.getAsLong());
   }
 
   private static ObjectNode list(ObjectNode line, String field, List<String> names) {
@@ -209,7 +215,8 @@ final class Recorder implements Closeable {
   @Override
   public synchronized void close() throws IOException {
     if (progress.isPresent) {
-      append(line("stop").put("at_ms", progress.presentMs).put("reason", "the recorder was stopped"));
+      append(
+          line("stop").put("at_ms", progress.presentMs).put("reason", "the recorder was stopped"));
     }
     ended.complete(null);
     try (file) {

@@ -78,7 +78,9 @@ final class Sheet implements Timeline.Sink {
 
   private static String proved(JsonNode entry) {
     List<String> words = entry.path("seen").findValuesAsText("proved").stream().distinct().toList();
-    return words.isEmpty() ? "" : words.size() > 1 ? "by some" : words.contains("true") ? "yes" : "no";
+    return words.isEmpty()
+        ? ""
+        : words.size() > 1 ? "by some" : words.contains("true") ? "yes" : "no";
   }
 
   private static String copy(JsonNode entry) {

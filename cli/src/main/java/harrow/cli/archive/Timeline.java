@@ -104,11 +104,16 @@ final class Timeline implements Closeable {
   }
 
   private static ObjectNode made(String event, long atMs, String reason) {
-    return JsonNodeFactory.instance.objectNode().put("event", event).put("at_ms", atMs).put("reason", reason);
+    return JsonNodeFactory.instance
+        .objectNode()
+        .put("event", event)
+        .put("at_ms", atMs)
+        .put("reason", reason);
   }
 
   private void enter(Source source, ObjectNode line, Place place, boolean isMade) {
-    long atMs = line.path("received_ms").asLong(line.path("since_ms").asLong(line.path("at_ms").asLong()));
+    long atMs =
+        line.path("received_ms").asLong(line.path("since_ms").asLong(line.path("at_ms").asLong()));
     Seen seen = new Seen(source, source.progress.recorder, atMs, place, isMade ? line : null);
     String identity =
         source.progress.group
@@ -118,7 +123,9 @@ final class Timeline implements Closeable {
             ByteBuffer.wrap(Hash.of("harrow archive entry", identity.getBytes(UTF_8))),
             _ -> new ArrayList<>(1));
     // A record may have been given twice, as with an older copy of it.
-    if (all.stream().noneMatch(it -> it.recorder.equals(seen.recorder) && it.atMs == atMs && it.place.equals(place))) {
+    if (all.stream()
+        .noneMatch(
+            it -> it.recorder.equals(seen.recorder) && it.atMs == atMs && it.place.equals(place))) {
       all.add(seen);
       all.sort(Comparator.comparingLong(Seen::atMs));
     }
@@ -165,7 +172,9 @@ final class Timeline implements Closeable {
       account.put("copy", copy.toString());
     } else {
       String otherwise =
-          source.progress.owedFiles.containsKey(id) ? "it has yet to come" : "it is gone from " + source.file.directory;
+          source.progress.owedFiles.containsKey(id)
+              ? "it has yet to come"
+              : "it is gone from " + source.file.directory;
       account.put("no_copy", Objects.requireNonNullElse(source.lostFiles.get(id), otherwise));
     }
   }

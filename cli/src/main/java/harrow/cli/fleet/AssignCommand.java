@@ -125,7 +125,9 @@ public final class AssignCommand implements Callable<Integer> {
         } else {
           review(lookout, byGroup, tally);
           lookout.forEach(at ->
-              movedFrom.getOrDefault(at.group, List.of()).forEach(it -> tally.reviewFormer(at, it)));
+              movedFrom
+                  .getOrDefault(at.group, List.of())
+                  .forEach(it -> tally.reviewFormer(at, it)));
         }
       }
     }

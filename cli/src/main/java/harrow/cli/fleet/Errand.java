@@ -1,6 +1,5 @@
 package harrow.cli.fleet;
 
-import java.util.stream.Stream;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import harrow.node.fleet.Answer;
@@ -11,14 +10,15 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** An instruction, and what its device has said of it so far. */
 record Errand(Given given, Optional<Answer> answer) {
   /** For each group the latest that the device has not refused, and any later ones that it has. */
   static List<Errand> standing(Board board, String device) {
     return Stream.concat(
-        board.instructionsFor(device).map(given -> new Errand(given, board.answerTo(given))),
-        board.obeyedBesides(device).map(it -> new Errand(it.given(), Optional.of(it.answer()))))
+            board.instructionsFor(device).map(given -> new Errand(given, board.answerTo(given))),
+            board.obeyedBesides(device).map(it -> new Errand(it.given(), Optional.of(it.answer()))))
         .sorted(Comparator.comparing((Errand each) -> each.given.stamp()).reversed())
         .collect(Collectors.groupingBy(each -> each.instruction().group()))
         .values()

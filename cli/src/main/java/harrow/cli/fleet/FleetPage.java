@@ -209,7 +209,7 @@ final class FleetPage {
     return List.of(
         Ink.BOLD.on(seen.name()),
         label(seen.device().site()),
-seen.counts() ? heard(seen.isInTouch(), seen.heardMs()) : seen.state().word(),
+        seen.counts() ? heard(seen.isInTouch(), seen.heardMs()) : seen.state().word(),
         report,
         last.map(it -> Words.plain(was + it.build())).orElse("-"),
         groups.isEmpty() ? "-" : Words.plain(was + String.join(" ", groups)));

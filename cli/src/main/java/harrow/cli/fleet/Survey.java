@@ -54,7 +54,10 @@ record Survey(String node, long takenMs, Map<String, Sighting> byDevice, List<St
           .forEach(post -> here.add(asReported(post, at.group)));
       for (FleetList.Device device : here) {
         Sighting seen = Sighting.of(nowMs, device, at, isRevoked.test(device.name()));
-        all.merge(device.name(), listed.containsKey(device.name()) ? seen : seen.unlisted(), Survey::better);
+        all.merge(
+            device.name(),
+            listed.containsKey(device.name()) ? seen : seen.unlisted(),
+            Survey::better);
       }
     }
     List<String> failures =

@@ -1,6 +1,5 @@
 package harrow.cli.fleet;
 
-import java.util.stream.Collectors;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import harrow.cli.front.Ink;
 import harrow.cli.front.Words;
@@ -14,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /** Who has obeyed which instructions, and who has not. */
 final class Tally {
@@ -81,10 +81,13 @@ final class Tally {
         errands.stream()
             .collect(
                 Collectors.groupingBy(
-                    it -> it.instruction().device(), TreeMap::new, Collectors.toCollection(ArrayList::new)));
+                    it -> it.instruction().device(),
+                    TreeMap::new,
+                    Collectors.toCollection(ArrayList::new)));
     former.sort(Comparator.comparing((Errand it) -> it.given().stamp()).reversed());
     for (Errand old : former) {
-      List<Errand> own = byDevice.computeIfAbsent(old.instruction().device(), _ -> new ArrayList<>());
+      List<Errand> own =
+          byDevice.computeIfAbsent(old.instruction().device(), _ -> new ArrayList<>());
       if (own.stream().noneMatch(it -> it.supersedes(old))) {
         own.add(old);
       }

@@ -18,7 +18,10 @@ record Fate(Outcome outcome, @Nullable String id, boolean isRepeat, boolean mayR
 
   static CompletableFuture<Fate> ofKept(CompletableFuture<Saved> sent) {
     return sent.thenCompose(saved ->
-            saved.outcome().thenApply(outcome -> new Fate(outcome, saved.id(), saved.repeat(), saved.mayRepeat())))
+            saved
+                .outcome()
+                .thenApply(
+                    outcome -> new Fate(outcome, saved.id(), saved.repeat(), saved.mayRepeat())))
         .exceptionally(failure ->
             new Fate(
                 failure.getCause() instanceof HarrowException no && no.isRefusal()

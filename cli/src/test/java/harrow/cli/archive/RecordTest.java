@@ -50,7 +50,8 @@ class RecordTest {
   @Test
   void aDamagedLineIsShownAndItsMessageIsAskedForAgain() throws IOException {
     follow("hq", 3);
-    Files.writeString(fileOf("hq"), Files.readString(fileOf("hq")).replace("\"text\":\"2\"", "\0\0"));
+    Files.writeString(
+        fileOf("hq"), Files.readString(fileOf("hq")).replace("\"text\":\"2\"", "\0\0"));
     follow("hq", 3);
 
     assertThat(texts(export("hq"))).containsExactlyInAnyOrder("1", "2", "3");
@@ -87,7 +88,9 @@ class RecordTest {
     }
 
     assertThat(only("unrecorded", export("hq")))
-        .map(it -> "%s %s %s".formatted(seconds(it, "time"), seconds(it, "until"), it.get("reason").asText()))
+        .map(it ->
+            "%s %s %s"
+                .formatted(seconds(it, "time"), seconds(it, "until"), it.get("reason").asText()))
         .containsExactly(
             "11 20 the recorder was killed, or its machine stopped",
             "21 25 its node was not running",
@@ -112,7 +115,8 @@ class RecordTest {
     assertThat(rows)
         .filteredOn(row -> !row.get("text").isEmpty())
         .map(row -> row.get("text") + " " + row.get("proved") + " " + row.get("copy"))
-        .containsExactly("'go by some ", "'left no ", "'map yes none: it has yet to come", "'right no ");
+        .containsExactly(
+            "'go by some ", "'left no ", "'map yes none: it has yet to come", "'right no ");
     assertThat(rows)
         .map(row -> row.get("seen"))
         .contains("valley 1970-01-01T00:00:01.000Z | hq 1970-01-01T00:00:01.001Z unproved");
@@ -121,7 +125,8 @@ class RecordTest {
 
   @Test
   void usersTextStaysText() throws IOException {
-    List<String> texts = List.of("=1+1", " @x", "007", "May 5", "a,\"b\"\r\n=2", "'", "", "\033ü\u2028");
+    List<String> texts =
+        List.of("=1+1", " @x", "007", "May 5", "a,\"b\"\r\n=2", "'", "", "\033ü\u2028");
     try (Recorder hq = start("hq")) {
       texts.forEach(text -> hq.on(plain(texts.indexOf(text) + 1, text, true)));
     }
@@ -144,7 +149,8 @@ class RecordTest {
     Files.writeString(fileOf("hq"), record);
     follow("hq", 2);
     assertThat(texts(export("hq"))).containsExactly("old", "2");
-    assertThatThrownBy(() -> new Recorder(dir.resolve("hq"), "medics", () -> 0)).hasMessageContaining("a record of ops");
+    assertThatThrownBy(() -> new Recorder(dir.resolve("hq"), "medics", () -> 0))
+        .hasMessageContaining("a record of ops");
 
     Files.writeString(fileOf("hq"), record.replace("\"format\":1", "\"format\":2"));
     assertThatThrownBy(() -> start("hq")).hasMessageContaining("later version");
@@ -178,7 +184,18 @@ class RecordTest {
   private KeptEvent kept(int seq, String text, boolean proved, Optional<KeptFile> file) {
     Instant now = Instant.ofEpochMilli(nowMs);
     return new KeptEvent.Arrived(
-        new KeptMessage("ops", FEED + seq, "cy", proved, now, now, false, Duration.ofHours(1), Optional.empty(), file, new Payload.Text(text)),
+        new KeptMessage(
+            "ops",
+            FEED + seq,
+            "cy",
+            proved,
+            now,
+            now,
+            false,
+            Duration.ofHours(1),
+            Optional.empty(),
+            file,
+            new Payload.Text(text)),
         "" + seq);
   }
 
@@ -218,7 +235,10 @@ class RecordTest {
   }
 
   private static List<String> texts(List<JsonNode> entries) {
-    return entries.stream().filter(it -> it.has("text")).map(it -> it.get("text").asText()).toList();
+    return entries.stream()
+        .filter(it -> it.has("text"))
+        .map(it -> it.get("text").asText())
+        .toList();
   }
 
   private static long seconds(JsonNode entry, String field) {

@@ -64,17 +64,26 @@ class ArchiveIT {
 
       field.cho.run(manual.get(2));
       field.cho.run(manual.get(3));
-      assertThat(field.cho.run("find record-* incident.csv -perm /077; cmp map record-hq/files/*").out()).isEmpty();
+      assertThat(
+              field
+                  .cho
+                  .run("find record-* incident.csv -perm /077; cmp map record-hq/files/*")
+                  .out())
+          .isEmpty();
     }
     checkTheTimeline();
   }
 
   private void checkTheTimeline() throws IOException {
     List<JsonNode> all =
-        new ObjectMapper().readerFor(JsonNode.class).<JsonNode>readValues(dir.resolve("incident.jsonl").toFile()).readAll();
+        new ObjectMapper()
+            .readerFor(JsonNode.class)
+            .<JsonNode>readValues(dir.resolve("incident.jsonl").toFile())
+            .readAll();
     assertThat(all)
         .filteredOn(it -> it.path("text").asText().startsWith("order"))
-        .allSatisfy(it -> assertThat(it.findValuesAsText("by")).containsExactlyInAnyOrder("ana", "ben"))
+        .allSatisfy(
+            it -> assertThat(it.findValuesAsText("by")).containsExactlyInAnyOrder("ana", "ben"))
         .allSatisfy(it -> assertThat(it.findValuesAsText("proved")).containsOnly("true"))
         .map(it -> it.get("text").asText())
         .isEqualTo(IntStream.rangeClosed(1, ORDERS).mapToObj(n -> "order " + n).toList());
@@ -86,9 +95,14 @@ class ArchiveIT {
         .filteredOn(it -> it.get("event").asText().equals("unrecorded"))
         .map(it -> it.get("reason").asText().replaceFirst(",.*", ""))
         .containsExactly(
-            "the recorder was killed", "the recorder was killed", "the recorder was killed", "its node was not running");
+            "the recorder was killed",
+            "the recorder was killed",
+            "the recorder was killed",
+            "its node was not running");
     assertThat(all).map(it -> it.path("reason").asText()).contains("split", "merge");
-    assertThat(Files.readString(dir.resolve("incident.csv"))).containsOnlyOnce("\"'=1+1\"").contains("/files/ben.");
+    assertThat(Files.readString(dir.resolve("incident.csv")))
+        .containsOnlyOnce("\"'=1+1\"")
+        .contains("/files/ben.");
   }
 
   private void awaitIn(String record, String text) {

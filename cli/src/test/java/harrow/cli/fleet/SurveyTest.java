@@ -62,11 +62,13 @@ class SurveyTest {
     report(valley, "ana", OPS, Duration.ZERO);
     report(valley, "ben", OPS, Duration.ofHours(1));
 
-    assertThat(FleetJson.of(survey(), 0).findValuesAsText("state")).containsExactlyInAnyOrder("current", "unlisted");
+    assertThat(FleetJson.of(survey(), 0).findValuesAsText("state"))
+        .containsExactlyInAnyOrder("current", "unlisted");
     assertThat(String.join("\n", new FleetPage(survey(), 0).overview()))
         .contains("1 of 1 device,")
         .doesNotContain("silent");
-    assertThat(String.join("\n", new FleetPage(survey(), 0).details())).containsPattern("ben .*unlisted");
+    assertThat(String.join("\n", new FleetPage(survey(), 0).details()))
+        .containsPattern("ben .*unlisted");
   }
 
   @Test

@@ -17,7 +17,8 @@ public record KeptNotice(@Nullable String ref, News news) implements StoreNotice
   public sealed interface News {}
 
   /** A send is on the disk. If it is a repeat, an earlier one with its token put it there. */
-  public record Saved(MessageId id, long sentUs, boolean isRepeat, boolean mayRepeat) implements News {}
+  public record Saved(MessageId id, long sentUs, boolean isRepeat, boolean mayRepeat)
+      implements News {}
 
   public record Told(PostReader.Entry entry) implements News {}
 

@@ -1,6 +1,5 @@
 package harrow.node.clients;
 
-import harrow.store.Recall;
 import static harrow.protocol.station.Agenda.MS;
 
 import harrow.protocol.api.Belonging;
@@ -11,6 +10,7 @@ import harrow.protocol.api.Result;
 import harrow.protocol.api.Send;
 import harrow.store.Kept;
 import harrow.store.PostWriter;
+import harrow.store.Recall;
 import harrow.store.Refusal;
 import harrow.store.Replica;
 import harrow.store.Tokens;

@@ -1,15 +1,15 @@
 package harrow.node.fleet;
 
-import java.util.Map;
-import java.util.stream.Stream;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import harrow.crypto.Names;
 import harrow.crypto.SavedText;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The devices that name a coordinator, as {@code harrow ca apply} has listed them for it. */
 public record FleetList(List<Device> devices) {

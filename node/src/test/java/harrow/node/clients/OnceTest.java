@@ -1,10 +1,5 @@
 package harrow.node.clients;
 
-import harrow.node.store.MachineTime;
-import harrow.store.Limits;
-import harrow.store.PostReader;
-import java.util.Set;
-import java.util.stream.IntStream;
 import static harrow.node.clients.Pair.GROUP;
 import static harrow.protocol.station.Agenda.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -15,10 +10,15 @@ import harrow.node.socket.BadRequest;
 import harrow.node.socket.RequestParser;
 import harrow.node.store.InlineStore;
 import harrow.node.store.InlineStore.Fault;
+import harrow.node.store.MachineTime;
 import harrow.protocol.api.Result;
+import harrow.store.Limits;
+import harrow.store.PostReader;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -59,7 +59,8 @@ class OnceTest {
 
     KeptNotice.Saved first = saved(ana).getFirst();
     assertThat(first.isRepeat()).isFalse();
-    assertThat(saved(twin)).containsExactly(new KeptNotice.Saved(first.id(), first.sentUs(), true, false));
+    assertThat(saved(twin))
+        .containsExactly(new KeptNotice.Saved(first.id(), first.sentUs(), true, false));
     assertThat(twin.all(Notice.Outcome.class))
         .singleElement()
         .satisfies(outcome -> {

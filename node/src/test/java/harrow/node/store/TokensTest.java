@@ -1,24 +1,24 @@
 package harrow.node.store;
 
-import harrow.testing.OpenBug;
-import java.io.IOException;
-import harrow.crypto.Hash;
-import harrow.protocol.wire.Reader;
-import harrow.protocol.wire.Writer;
-import harrow.store.kept.Cursor;
-import harrow.store.kept.Digest;
-import harrow.store.kept.MessageId;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import harrow.crypto.Hash;
 import harrow.node.store.Camp.Node;
 import harrow.protocol.api.Payload;
+import harrow.protocol.wire.Reader;
+import harrow.protocol.wire.Writer;
 import harrow.store.Limits;
 import harrow.store.Refusal;
 import harrow.store.Tokens;
 import harrow.store.kept.Body;
+import harrow.store.kept.Cursor;
+import harrow.store.kept.Digest;
 import harrow.store.kept.LivePost;
+import harrow.store.kept.MessageId;
+import harrow.testing.OpenBug;
+import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -147,7 +147,8 @@ class TokensTest extends KeptCamp {
     Writer note = new Writer(48);
     Digest.read(new Reader(Hash.of("harrow token's message", content.toBytes()))).write(note);
     long id = new Reader(Hash.of("harrow token", "17".getBytes(UTF_8))).id();
-    ana.tell(_ -> ana.storage.of(Camp.GROUP).putNote(60, id, note.id(5).number(1).number(9).toBytes()));
+    ana.tell(
+        _ -> ana.storage.of(Camp.GROUP).putNote(60, id, note.id(5).number(1).number(9).toBytes()));
 
     assertThat(once(ana, "17", "go")).isEqualTo(new Tokens.Repeat(new MessageId("ana", 5, 1), 9));
   }

@@ -56,7 +56,7 @@ public record Body(Payload payload, int keepS, String key, @Nullable Attachment 
             in.upTo(2 * MAX_KEEP_S),
             (form & KEY) == 0 ? "" : new String(in.raw(in.upTo(MAX_KEY_BYTES)), UTF_8),
             (form & FILE) == 0 ? null : Attachment.read(in),
- (form & TOKEN) == 0 ? 0 : in.id());
+            (form & TOKEN) == 0 ? 0 : in.id());
     // Bytes that are not UTF-8 grow when they are decoded, and must still be read back.
     require(body.key.getBytes(UTF_8).length <= MAX_KEY_BYTES, "key too long");
     require(
