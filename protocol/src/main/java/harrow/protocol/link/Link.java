@@ -308,12 +308,16 @@ public final class Link implements Channel {
             + Watch.ACK_DELAY_US;
   }
 
-  /** Whether the peer has lately failed to answer, even if only a single probe. */
+  /**
+   * Whether the peer has lately failed to answer, even if only a single probe. Both ends are
+   * allowed the time between their polls (L14).
+   */
   public boolean isSilent() {
+    long cyclesUs = agenda.level().cycleUs() + path.peerLevel().cycleUs();
     return isDown()
         || isSuspect()
         || (reachability.awaitsAnswer()
-            && answerDueUs(LONG_AGO, isMeasured() ? longRttUs() : 0) <= agenda.nowUs());
+            && answerDueUs(LONG_AGO, isMeasured() ? longRttUs() : 0) + cyclesUs <= agenda.nowUs());
   }
 
   /** Whether a probe would be a small packet rather than a handshake. */

@@ -14,6 +14,9 @@ final class Uplink {
   /** Longer than any outage that is ridden out (L9). */
   private static final long BLACKOUT_US = 3 * Promised.FADE_US;
 
+  /** One peer may stall, and a second with it on the same machine. */
+  private static final int TOO_MANY_TO_STALL = 3;
+
   /** What a handshake costs each way, with the packets that follow it. */
   static final int DIAL_BYTES = 500;
 
@@ -70,9 +73,14 @@ final class Uplink {
 
   private int busyLinks;
   private int silentLinks;
+
+  /** The most that have been silent at once since a far peer was last heard. */
+  private int mostSilent;
+
   private long lostUs;
   private long urgentUs = Agenda.LONG_AGO;
   private long heardUs = Agenda.LONG_AGO;
+  private long heardNearbyUs = Agenda.LONG_AGO;
   private long roundTripUs = Promised.LONGEST_RTT_US / 2;
 
   Uplink(long nowUs) {
@@ -86,6 +94,7 @@ final class Uplink {
   void count(int busy, int silent) {
     busyLinks = busy;
     silentLinks = silent;
+    mostSilent = Math.max(mostSilent, silent);
   }
 
   /** A far link's answer is overdue, which the next count will show. */
@@ -133,6 +142,22 @@ final class Uplink {
   void onHeard(long nowUs) {
     heardUs = nowUs;
     cutOff = blackout = false;
+    mostSilent = 0;
+  }
+
+  /** A packet has come from within the site. */
+  void onHeardNearby(long nowUs) {
+    heardNearbyUs = nowUs;
+  }
+
+  /**
+   * L9: whether the uplink is what has failed, and not a machine at either end. All far peers are
+   * silent, more than can stall together, while this node goes on hearing its own site.
+   */
+  boolean hasFailed(long nowUs) {
+    return mostSilent >= TOO_MANY_TO_STALL
+        && nowUs - heardUs > BLACKOUT_US
+        && heardNearbyUs > heardUs + 2 * Promised.FADE_US;
   }
 
   /** True once in each spell in which no far peer has been heard for longer than any outage. */

@@ -123,6 +123,9 @@ final class Watch {
       // Its next cycle has all that came during this one to deal with, and may be far longer.
       peerStalls.add(cameUs, Promised.FADE_US);
     }
+    if (!path.isFar()) {
+      uplink.onHeardNearby(cameUs);
+    }
     heardUs = on ? cameUs : LONG_AGO;
     if (header.beatUs() != Header.NONE && skipped >= 0) {
       peerBeatUs = header.beatUs();
@@ -195,7 +198,9 @@ final class Watch {
   private FailureDetector.Terms terms(boolean inFlight) {
     long nowUs = agenda.nowUs();
     PathEstimator estimator = path.estimator();
-    Level busier = agenda.level().max(path.peerLevel());
+    boolean uplinkFailed = path.isFar() && uplink.hasFailed(nowUs);
+    Level peers = uplinkFailed ? Level.IDLE : path.peerLevel();
+    Level busier = agenda.level().max(peers);
     long restUs = busier.restUs();
     // A busy link meets any queue as soon as the others do.
     long queueUs = path.isFar() && peerBeatUs > BeatInterval.BUSY_US ? uplink.queuesUs(nowUs) : 0;
@@ -209,11 +214,11 @@ final class Watch {
       // So many packets show their gaps directly.
       jitterUs = Math.min(jitterUs, peerStalls.us(nowUs) + PathEstimator.JITTER_US);
     }
-    long starvedUs = path.peerLevel().cycleUs() - path.peerLevel().restUs();
+    long starvedUs = peers.cycleUs() - peers.restUs();
     long timeoutUs = longRttUs + 2 * (TICK_US + restUs) + starvedUs;
     long cycleUs = busier.cycleUs();
     long ackDelayUs = Math.max(ACK_DELAY_US + cycleUs, path.gapUs());
-    long stallUs = Math.max(uplink.ownStalls.us(nowUs), peerStalls.us(nowUs));
+    long stallUs = uplinkFailed ? 0 : Math.max(uplink.ownStalls.us(nowUs), peerStalls.us(nowUs));
     long delayUs = Math.max(Promised.FADE_US + unmeasuredUs, STALL_GROWTH * stallUs);
     long toleranceUs =
         Math.max(health().outageUs(nowUs), Math.min(delayUs, Promised.DEEPEST_QUEUE_US));

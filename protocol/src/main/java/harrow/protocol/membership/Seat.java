@@ -398,6 +398,7 @@ final class Seat implements Surroundings {
       if (cause != null && !overlay.handover.yields(cause)) {
         station.counters.add(Counter.VIEWS_STALLED, cause == Cause.STALL ? 1 : 0);
         attendance.onCall(summary);
+        candidacy.onCall(summary);
         if (cause != Cause.LOSS || !rekey.decideEarlyCall(summary)) {
           rekey.call(cause, summary.height());
         }

@@ -3,6 +3,7 @@ package harrow.protocol.overlay;
 import static java.util.Objects.requireNonNullElse;
 
 import harrow.protocol.frame.TreeFrame.Lead;
+import harrow.protocol.frame.TreeFrame.Report;
 import harrow.protocol.roster.Machine;
 import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Rank;
@@ -39,6 +40,14 @@ public final class Candidacy {
   /** Whether it stands aside alone, so that nobody's messages go through its full processor. */
   private boolean relieved;
 
+  /** The same, as its installed view lists it. An answer may have led to no view. */
+  private boolean listedAsRelieved;
+
+  /** Whether the view that it is about to make as a root leaves out more than one member. */
+  private boolean splits;
+
+  private int viewSize;
+
   private final Flaps flaps = new Flaps();
 
   // What it gave as its site in its last answer, and what that was called then.
@@ -67,6 +76,17 @@ public final class Candidacy {
   /** That view has been installed, without those members, who did not leave. */
   public void onInstalled(Roster roster, List<Member> lost) {
     flaps.onView(station.nowUs(), roster, lost);
+    listedAsRelieved = relieved;
+    viewSize = roster.size();
+  }
+
+  /**
+   * This root is about to make a view of that tree. After a split it keeps its place however
+   * starved it is (T13): the deadline has no room for a second view from so slow a node, its load
+   * falls with its members, and the heal will give it another chance.
+   */
+  public void onCall(Report summary) {
+    splits = viewSize - summary.covered().cardinality() > 1;
   }
 
   /**
@@ -84,9 +104,10 @@ public final class Candidacy {
     boolean renamed = !former.equals(contact);
     Contact listed = contact;
     boolean wasRelieved = relieved;
-    boolean mayStandAside = !tree.isRoot() || (inUse && station.agenda.staysStarved());
+    boolean mayStandAside = !tree.isRoot() || (inUse && !splits && station.agenda.staysStarved());
     relieved =
-        station.agenda.isChronicallyStarved() && (relieved || (mayStandAside && hasFitterChild()));
+        station.agenda.isChronicallyStarved()
+            && (listedAsRelieved || (mayStandAside && hasFitterChild()));
     if (relieved) {
       listed =
           wasRelieved

@@ -29,6 +29,12 @@ final class Sweep {
 
   private static final int CHEAP_TARGETS = 24;
 
+  /** One cut sets off a search in each of a node's groups. Between them they try about so many. */
+  private static final int NODE_TARGETS = 4 * CHEAP_TARGETS;
+
+  /** That leaves each at least a second try of the first few sites. */
+  private static final int LEAST_TARGETS = 8;
+
   /** The bytes a second that it takes to dial so many, and to be dialled, within a fade or two. */
   private static final int WIDE_SEARCH_RATE = 30_000;
 
@@ -93,11 +99,14 @@ final class Sweep {
 
   /**
    * How long a list may grow by taking more than one member of each site. Most cuts follow the
-   * sites, so it is only as many as an ample uplink is trusted with at once.
+   * sites, so it is only as many as an ample uplink is trusted with at once, and a processor can
+   * dial without stalling.
    */
   static int depth(Links links) {
     boolean sparing = isThin(links) || links.budget().controller.isLimited();
-    return links.isSiteBroken() ? MAX_TARGETS : sparing ? 0 : CHEAP_TARGETS;
+    int share =
+        Math.clamp(NODE_TARGETS / Math.max(1, links.groupCount()), LEAST_TARGETS, CHEAP_TARGETS);
+    return links.isSiteBroken() ? MAX_TARGETS : sparing ? 0 : share;
   }
 
   /** Whether this node's uplink could not bear a wide search by each of its groups at once. */
@@ -131,9 +140,10 @@ final class Sweep {
       agenda.wakeAt(wavedUs + WAVE_US);
     }
     boolean thin = isThin(links);
+    boolean broken = links.isSiteBroken();
     // Only a thin uplink is worth a round trip that would outlast the verdict.
     long narrowUs = thin || roundTripUs < Promised.FADE_US / 3 ? roundTripUs : 0;
-    wide = wide || narrowUs == 0 || agenda.due(firstFarUs + narrowUs) || links.isSiteBroken();
+    wide = wide || narrowUs == 0 || agenda.due(firstFarUs + narrowUs) || broken;
     targets.clear();
     int far = 0;
     int unsent = 0;
@@ -152,7 +162,7 @@ final class Sweep {
         }
       }
       if (target == null) {
-        target = begin(member);
+        target = begin(member, broken);
         onFirstTry.accept(target.link);
       }
       targets.add(target);
@@ -179,9 +189,9 @@ final class Sweep {
   }
 
   /** A silent site is not waited for again for each of its members in turn. */
-  private Target begin(Member member) {
+  private Target begin(Member member, boolean siteIsBroken) {
     Target target = new Target(member, links.to(member.contact()), agenda.nowUs());
-    if (!links.isSiteBroken() && target.link.isFar()) {
+    if (!siteIsBroken && target.link.isFar()) {
       List<Target> mates =
           tried.values().stream()
               .filter(other -> Rank.sameSite(other.member.rank(), member.rank()))

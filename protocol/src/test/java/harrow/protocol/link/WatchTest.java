@@ -59,6 +59,27 @@ class WatchTest {
         .isGreaterThan(Promised.SPLIT_US);
   }
 
+  /** A starved root put off the verdicts of all sites that were cut off from it by two seconds. */
+  @Test
+  void norDoesAStallWhenManyFarPeersAreSilentAndTheSiteIsHeard() {
+    assertThat(patienceForAStallUs(3, true)).isZero();
+    assertThat(patienceForAStallUs(2, true)).isGreaterThan(2 * Promised.FADE_US);
+    assertThat(patienceForAStallUs(3, false)).isGreaterThan(2 * Promised.FADE_US);
+  }
+
+  private static long patienceForAStallUs(int farLinks, boolean siteIsHeard) {
+    return verdictUs(Level.OVERRUN, OLD_US, silent(farLinks, siteIsHeard))
+        - verdictUs(Level.IDLE, OLD_US, silent(farLinks, siteIsHeard));
+  }
+
+  private static Uplink silent(int farLinks, boolean siteIsHeard) {
+    Uplink uplink = new Uplink(0);
+    uplink.onHeard(0);
+    uplink.count(0, farLinks);
+    uplink.onHeardNearby(siteIsHeard ? OLD_US : 0);
+    return uplink;
+  }
+
   /** One slow node had made every crash in its site take twice as long, for half a minute. */
   @Test
   void aBusyPeerThatIsSomewhatLateHasNotFrozen() {

@@ -88,6 +88,41 @@ class SweepTest {
     assertThat(sweep.isPending(ROUND_TRIP_US)).isTrue();
   }
 
+  /** One cut set off a wide search in each of a head's forty groups. */
+  @Test
+  void theSearchesOfManyGroupsShareTheirDepth() {
+    end.links.setGroups(List.of("ops"));
+    int alone = Sweep.depth(end.links);
+
+    end.links.setGroups(IntStream.range(0, 40).mapToObj(i -> "ops-" + i).toList());
+
+    assertThat(Sweep.depth(end.links)).isBetween(2 * Sweep.NARROW, alone / 2);
+  }
+
+  /** Its searches then tried every member of every site, and waited for each. */
+  @Test
+  void aSlowNodeDoesNotTakeItsSiteForBrokenWhileAnswersWaitForItsNextPoll() {
+    List<Link> near =
+        IntStream.of(1, 2)
+            .mapToObj(i -> end.links.to(endpoint(i, "base").station.contact()))
+            .toList();
+    near.forEach(Link::probe);
+    network.run(ROUND_TRIP_US);
+    near.forEach(link -> network.cut(link.contact().address(), end.station.contact().address()));
+    end.station.agenda.moveTo(network.nowUs());
+    near.forEach(Link::probe);
+
+    assertThat(seemsBrokenToASlowNodeAfter(200 * MS)).isFalse();
+    assertThat(seemsBrokenToASlowNodeAfter(300 * MS)).isTrue();
+  }
+
+  private boolean seemsBrokenToASlowNodeAfter(long us) {
+    network.run(us);
+    end.station.agenda.moveTo(network.nowUs());
+    end.station.agenda.onOverrun();
+    return end.links.isSiteBroken();
+  }
+
   private static Member member(int number, String site) {
     return new Member("ops", contact(number, site), new Incarnation(1, 0), 0, 0, false);
   }
