@@ -7,8 +7,10 @@ import harrow.protocol.congestion.Budget;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Promised;
 import harrow.protocol.station.Station;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 
 /**
  * Shares the uplink's budget among the far links: by strict priority between the kinds of {@link
@@ -25,6 +27,9 @@ final class Scheduler {
   /** The slice begins after so many packets, so that most polls never read the clock for it. */
   private static final int UNTIMED_PACKETS = 32;
 
+  /** So many in a row to one peer cost the network little more than one does. */
+  private static final int TURN_PACKETS = 16;
+
   private final Agenda agenda;
   private final Effects effects;
   private final Counters counters;
@@ -32,7 +37,7 @@ final class Scheduler {
   private final Budget budget;
   private final List<Link> waiting = new ArrayList<>();
   private final List<Link> bystanders = new ArrayList<>();
-  private final List<Link> preempted = new ArrayList<>();
+  private final Queue<Link> preempted = new ArrayDeque<>();
   private long turns;
 
   Scheduler(Station station, Uplink uplink) {
@@ -51,8 +56,7 @@ final class Scheduler {
   void send(List<Link> due, boolean all) {
     int busy = 0;
     int silent = 0;
-    int sent = 0;
-    long sliceEndUs = Agenda.NEVER;
+    int untimed = UNTIMED_PACKETS;
     for (int i = 0; i < due.size(); i++) {
       Link link = due.get(i);
       agenda.beginTurn();
@@ -61,23 +65,11 @@ final class Scheduler {
         busy += agenda.nowUs() - link.lastPacketUs() < Promised.FADE_US ? 1 : 0;
         silent += link.poller.isOverdue() ? 1 : 0;
       }
-      while (link.poller.need() != Sender.Need.NOTHING) {
-        if (link.isFar() && (budget.controller.isLimited() || startsSlowly(link))) {
-          (link.isBystander() ? bystanders : waiting).add(link);
-          break;
-        }
-        if (++sent >= UNTIMED_PACKETS && link.poller.need().compareTo(Sender.Need.MESSAGES) >= 0) {
-          long lagUs = effects.lagUs(agenda.nowUs());
-          sliceEndUs = Math.min(sliceEndUs, lagUs + SLICE_US);
-          if (lagUs > sliceEndUs) {
-            preempted.add(link);
-            agenda.due(agenda.nowUs() + 1);
-            break;
-          }
-        }
-        link.poller.sendNext();
-      }
+      untimed -= serve(link, untimed);
       link.askedUs = agenda.turnDueUs();
+    }
+    if (!preempted.isEmpty()) {
+      serveInTurns();
     }
     if (all) {
       uplink.count(busy, silent);
@@ -100,6 +92,39 @@ final class Scheduler {
     budget.setQueued(queuedBytes);
     if (!waiting.isEmpty()) {
       agenda.wakeAt(budget.onRefused(agenda.nowUs()));
+    }
+  }
+
+  /** Sends what needs no budget, but messages only within so many packets. Returns how many. */
+  private int serve(Link link, int packets) {
+    int sent = 0;
+    for (Sender.Need need; (need = link.poller.need()) != Sender.Need.NOTHING; sent++) {
+      if (link.isFar() && (budget.controller.isLimited() || startsSlowly(link))) {
+        (link.isBystander() ? bystanders : waiting).add(link);
+        break;
+      } else if (sent >= packets && need.compareTo(Sender.Need.MESSAGES) >= 0) {
+        preempted.add(link);
+        break;
+      }
+      link.poller.sendNext();
+    }
+    return sent;
+  }
+
+  /**
+   * A backlog goes to all children at one pace, so that each passes it on while more comes. Sent to
+   * one after another, it would take its whole time again on every level of the tree.
+   */
+  private void serveInTurns() {
+    long endUs = effects.lagUs(agenda.nowUs()) + SLICE_US;
+    while (!preempted.isEmpty() && effects.lagUs(agenda.nowUs()) <= endUs) {
+      Link link = preempted.remove();
+      agenda.beginTurn();
+      serve(link, TURN_PACKETS);
+      link.askedUs = Math.min(link.askedUs, agenda.turnDueUs());
+    }
+    if (!preempted.isEmpty()) {
+      agenda.due(agenda.nowUs() + 1);
     }
   }
 
