@@ -109,8 +109,10 @@ final class FlowControl {
 
   boolean isOverrun() {
     Stream stream = link.stream();
-    long dueUs =
-        Math.min(link.longRttUs(), link.minRttUs() + PathEstimator.JITTER_US) + Watch.ACK_DELAY_US;
+    // A busy peer reads late and delays its answer by our cycle, and we read that late too (L14).
+    long restsUs = path.peerLevel().cycleUs() + 2 * agenda.level().cycleUs();
+    long roundTripUs = Math.min(link.longRttUs(), link.minRttUs() + PathEstimator.JITTER_US);
+    long dueUs = roundTripUs + Watch.ACK_DELAY_US + restsUs;
     boolean overrun =
         stream.messagesOut.inFlightBytes() > Payload.MAX_BYTES
             && stream.messagesOut.oldestOpen() instanceof Outbound.Sent oldest

@@ -150,10 +150,14 @@ final class Sender {
         : Long.MAX_VALUE;
   }
 
-  /** The most to send in one burst: twice a tick's share of the window. */
+  /**
+   * The most to send in one burst: twice the window's share of the time until the next poll. A busy
+   * node polls seldom, and a tick's share would leave most of its window unused.
+   */
   private long burstLimit() {
     long ticks = Math.max(1, path.estimator().minRttUs() / TICK_US);
-    return Math.max(MIN_BURST_BYTES, 2L * path.window.bytes() / ticks);
+    long cycleUs = TICK_US + agenda.level().cycleUs();
+    return Math.max(MIN_BURST_BYTES, 2L * path.window.bytes() * cycleUs / (ticks * TICK_US));
   }
 
   /**
