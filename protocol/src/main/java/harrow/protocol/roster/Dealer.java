@@ -3,8 +3,10 @@ package harrow.protocol.roster;
 import harrow.protocol.station.Occupancy;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongBinaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -108,9 +110,10 @@ final class Dealer {
     BitSet chosen = new BitSet();
     BitSet machines = new BitSet();
     int count = 0;
-    for (int place = 0; place < size && count < wanted; place++) {
+    for (int place : fastestFirst(ranked)) {
       Machine machine = ranked.get(place).machine();
-      if ((count < needed || machine.grade() <= slowest)
+      if (count < wanted
+          && (count < needed || machine.grade() <= slowest)
           && (machine.tag() == 0 || !machines.get(machine.tag()))) {
         machines.set(machine.tag());
         chosen.set(place);
@@ -121,6 +124,14 @@ final class Dealer {
       chosen.set(chosen.nextClearBit(0));
     }
     return chosen;
+  }
+
+  /** After the head. A site's ranks are in that order already, but those of heads are not. */
+  private static List<Integer> fastestFirst(List<Member> ranked) {
+    return IntStream.range(0, ranked.size())
+        .boxed()
+        .sorted(Comparator.comparingInt(at -> at == 0 ? -1 : ranked.get(at).machine().grade()))
+        .toList();
   }
 
   /** Two at least, so that a head can be relieved. */

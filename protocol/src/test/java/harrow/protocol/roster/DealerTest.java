@@ -136,6 +136,18 @@ class DealerTest {
     assertThat(roster.members()).allMatch(member -> depthOf(member, parents) <= deepest);
   }
 
+  @Test
+  void inANarrowTreeOnlyTheFastestHeadsFeedOtherSites() {
+    List<Member> heads = new ArrayList<>();
+    for (Member head : Crowd.of(48, 1)) {
+      heads.add(head.on(new Machine(heads.size() % 2 == 0 ? 5 : 7, 1 + heads.size())));
+    }
+    Roster roster = Roster.of(heads);
+
+    assertThat(parents(roster, Fan.NARROW, Loads.NONE).values())
+        .allMatch(parent -> parent.equals(roster.get(0)) || parent.machine().grade() == 5);
+  }
+
   /** Members may lie, and may hear of loads at different times. */
   @ParameterizedTest
   @EnumSource(Fan.class)
