@@ -26,6 +26,12 @@ final class Limit {
   /** A rate is believed for this long, since others may then have come to share the path. */
   private static final long MEMORY_US = Promised.HEAL_US;
 
+  /**
+   * On an ample path it is believed until an entry is late, or for this long. A split takes senders
+   * away, and says nothing of what the group can carry when its heal brings them all back.
+   */
+  private static final long AMPLE_MEMORY_US = 120 * SECOND;
+
   /** On a congested path the numbering is paced at this much of the rate, so that it can grow. */
   private static final double PACING_GAIN = 4 / 3.0;
 
@@ -112,10 +118,12 @@ final class Limit {
   /**
    * The same, while the oldest entry has been unacknowledged for that long. A burst raises the
    * known rates of the uplinks that it overflows, so no more is presumed while it is overdue. An
-   * ample path that is overdue has a bottleneck that its links do not show.
+   * ample path that is overdue has a bottleneck that its links do not show. Where nodes batch, an
+   * entry is not overdue within the horizon.
    */
   void setPath(Path latest, long unacknowledgedUs) {
-    if (unacknowledgedUs <= 2 * latest.roundTripUs + (latest.ample ? 2 * Promised.FADE_US : 0)) {
+    long dueUs = 2 * latest.roundTripUs + (latest.ample ? 2 * Promised.FADE_US : 0);
+    if (unacknowledgedUs <= (latest.ample && isRecent(pressedUs) ? horizonUs() : dueUs)) {
       setPath(latest);
     } else {
       setPath(latest.ample ? latest.doubted() : latest.presumingAtMost(path.presumed));
@@ -169,7 +177,7 @@ final class Limit {
 
   /** The group has kept up that rate, on time. It replaces a higher one before that lapses. */
   void onCarried(double weightPerSecond) {
-    if (weightPerSecond >= measured || agenda.nowUs() - measuredUs > MEMORY_US * 2 / 3) {
+    if (weightPerSecond >= measured || agenda.nowUs() - measuredUs > memoryUs() * 2 / 3) {
       measured = weightPerSecond;
       measuredUs = agenda.nowUs();
     }
@@ -275,7 +283,12 @@ final class Limit {
 
   /** Until an entry has been late, the path is presumed to carry at least that. */
   private double rateOr(double presumed) {
-    return Math.max(isRecent(measuredUs) ? measured : 0, isRecent(lateUs) ? 0 : presumed);
+    boolean isBelieved = agenda.nowUs() - measuredUs < memoryUs();
+    return Math.max(isBelieved ? measured : 0, isRecent(lateUs) ? 0 : presumed);
+  }
+
+  private long memoryUs() {
+    return isAmple() ? AMPLE_MEMORY_US : MEMORY_US;
   }
 
   private long weightAt(double rate) {

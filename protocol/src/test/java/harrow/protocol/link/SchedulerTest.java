@@ -51,7 +51,8 @@ class SchedulerTest {
     private long lagUs;
 
     Member(Contact me, Contact peer) {
-      super(network, authority.issue(me.name(), List.of("*"), entropy), me, peer, entropy.nextLong());
+      super(
+          network, authority.issue(me.name(), List.of("*"), entropy), me, peer, entropy.nextLong());
     }
 
     void sendBacklog(Contact child) {

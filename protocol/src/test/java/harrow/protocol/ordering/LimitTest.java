@@ -139,6 +139,24 @@ class LimitTest {
   }
 
   @Test
+  void onAnAmplePathItOutlastsASplitThatTakesTheSendersAway() {
+    limit.setPath(AMPLE);
+    limit.onCarried(400_000);
+
+    limit.setPath(Backpressure.localPath(MS));
+    for (int seconds = 1; seconds <= 60; seconds++) {
+      agenda.moveTo(seconds * SECOND);
+      limit.onSample(8000, MS, limit.rate());
+    }
+    limit.setPath(AMPLE.doubted());
+    limit.onNewSite();
+    assertThat(limit.rate()).isEqualTo(400_000);
+
+    limit.setPath(CONGESTED);
+    assertThat(limit.rate()).as("if the sites return by a thin way").isEqualTo(8000);
+  }
+
+  @Test
   void oneLateMessageOfAQuietGroupIsNoMeasureOfThePath() {
     limit.setPath(AMPLE);
 
@@ -165,6 +183,19 @@ class LimitTest {
     assertThat(limit.rate()).isEqualTo(100_000);
 
     limit.setPath(AMPLE, 2400 * MS);
+    assertThat(limit.rate()).isEqualTo(Limit.CAUTIOUS_RATE);
+  }
+
+  @Test
+  void whereNodesBatchNoEntryIsOverdueWithinTheHorizon() {
+    Limit.Path path = new Limit.Path(50 * MS, 1_000_000, 100_000, true, false);
+    limit.onPressed();
+
+    limit.setPath(path, 2 * SECOND);
+    limit.setPath(path, 2 * SECOND);
+    assertThat(limit.rate()).isEqualTo(100_000);
+
+    limit.setPath(path, 3100 * MS);
     assertThat(limit.rate()).isEqualTo(Limit.CAUTIOUS_RATE);
   }
 
