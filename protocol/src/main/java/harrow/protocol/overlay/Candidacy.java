@@ -18,10 +18,10 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rank for which a member stands if it has no label, and joined under pressure (T1). It is slow
- * to find its site, and its former ranks linger in greetings. It would also be a slow root, just
- * when more views are due. So it takes over only a group that is silent. One that is starved (T13)
- * or whose link flaps (T16) stands aside as well.
+ * The rank for which a joiner stands if it has no label (T1). Its site's name is then a matter of
+ * chance, which it may be slow to find, and a takeover stops the whole group just when more views
+ * are due. So it takes over only a group that is silent. One that is starved (T13) or whose link
+ * flaps (T16) stands aside as well.
  */
 public final class Candidacy {
   /** The worst of so many names nearly always ranks below every real site. */
@@ -57,6 +57,7 @@ public final class Candidacy {
   public Candidacy(Station station, Tree tree) {
     this.station = station;
     this.tree = tree;
+    provisional = station.label().isEmpty();
   }
 
   /** Until a view lists it, a member's rank follows what it learns of its site. */

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** T1, as the best-ranked node joins a group that is talking. */
+/** T1, as the best-ranked node joins a group. */
 class CandidacyTest {
   private final Camp camp = Camp.withoutLabels(4);
   private final Camp.Node joiner = camp.nodes.get(0);
@@ -15,20 +15,30 @@ class CandidacyTest {
   @BeforeEach
   void form() {
     camp.nodes.stream().skip(1).forEach(Camp.Node::join);
-    camp.chat(10 * SECOND);
+    camp.network.run(10 * SECOND);
     root.views = 0;
   }
 
   @Test
-  void itTakesOver() {
+  void itTakesOverOneThatIsSilent() {
     joiner.join();
-    camp.chat(5 * SECOND);
+    camp.network.run(5 * SECOND);
 
     assertOneMoreViewBy(joiner);
   }
 
+  /** Its call would stop the whole group, and the sequencer's stops nobody (V23). */
   @Test
-  void unlessItIsStarved() {
+  void butNotOneThatIsTalking() {
+    camp.chat(SECOND);
+    joiner.join();
+    camp.chat(5 * SECOND);
+
+    assertOneMoreViewBy(root);
+  }
+
+  @Test
+  void norIfItIsStarved() {
     joinStarved();
 
     assertOneMoreViewBy(root);
@@ -45,6 +55,7 @@ class CandidacyTest {
   }
 
   private void joinStarved() {
+    camp.chat(SECOND);
     joiner.starve(2 * SECOND);
     camp.chat(SECOND / 2);
     joiner.join();
