@@ -86,6 +86,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [`storm-1000` on 250 machines](storm-1000.md)
 - [Deep trees, and `storm-4000` on 1,000 machines](deep-trees.md)
 - [Forwarders: choose them by machine, and move few children](forwarders.md)
+- [Ten nodes to a core](ten-to-a-core.md)
 - [One copy for each machine](one-copy.md)
 - [Remote roots: hand over while the group forms](remote-roots.md)
 - [A root that keeps coming back](flapping.md)

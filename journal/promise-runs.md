@@ -25,7 +25,7 @@ The revoked device read none of the 399,169 sends of nodes that knew. Each of 7,
 
 - **Honest nodes dropped each other's frames as malformed,** 29 to 245 in a run. Logging the JVM's exceptions named the cause: [B1940](bugs/B1940-offers-carried-opening-markers.md).
 - **Promise 8 had been partly unchecked since `c0d081f6`.** The recorder's `status` request had a `group`, which the node then began to refuse, so `missing_is_remembered`, `arrival_is_told` and most of `missing_has_causes` had nothing to judge. That is mended from seed 9102 on, and the tour fails if it recurs.
-- **The one violation is the rule's error.** Five devices were named as missing during their very first joins, at the run's start. They had been in no view, so nothing was missed, and first joins cause no gap. The rule is unchanged, and is not among the tour's.
+- **The one violation is the rule's error.** Five devices were named as missing during their very first joins, at the run's start. They had been in no view, so nothing was missed, and first joins cause no gap. The rule now gives a first join as long as a heal to meet the others, unless the view itself names that device as missing. The tour has a client arrive during its split, and must judge that.
 - 3,867 sends reached a member that asked to join after they were made, and before their own `rekeying`. A held send may do so, and no client can tell one from a send that was sealed anew. So V22's rule about newcomers is not checked from outside.
 
 Planted in copies of a record, a second key, a delivered message called `refused` and a token with two ids each failed the second judge. A `stable` that overlooked dead members passed it, and failed `no_false_witness`.

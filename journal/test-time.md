@@ -26,3 +26,8 @@ The suite then grew to 1,184 s: about 10 minutes of simulations, 1.5 of small mo
 | Four of `cli`'s classes ran at once, in the file system's order, after its unit tests | Six at once, in an order that starts the longest early. Its unit tests run with the small modules |
 
 No test changed. The changes were made on two cores, and were not timed one by one. Eight classes at once would save about another minute, but give real nodes less slack.
+
+## At 28 minutes
+
+The real-process tests came to run twice, 6 minutes as the native program and then 10 on the JVM, with the machine mostly idle. The JVM's now start as soon as the small modules have ended, beside the rest of the native program's.
+They do not start sooner, and no more classes run at once, since a starved node fails its test. No test changed.

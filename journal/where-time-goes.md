@@ -78,7 +78,7 @@ The lab's mending and Harrow's changes were not run apart, and no machine lost o
 - **An isolated valley's own views.** In both runs a valley or two retried theirs for seconds, on machines that had room. The simulator does not show this, and the logs do not say why. Seven of the ten deadlines that the report lists first name one such valley.
 - **Waiting, not computing.** The last machine of nearly every phase was a third idle or more. The mean machine spends 16 points in the nodes' own code, and 35 on sending and the lab.
   All of a message's coding is [under 2% of a node](message-path.md), so a log in wire form was not built.
-- The lab took 14 points in the run of crashes, where it had taken 36. Its steady 12 are more than the quarter's 8, for a reason that we did not find.
+- The lab took 14 points in the run of crashes, where it had taken 36. Its steady 12 are more than the quarter's 8, because each machine [drew nearly all of the traffic](lab-cost.md#at-4000-nodes).
 
 After this run a starved node's quota of checks went back from a half to an eighth ([why](a-site-restarts.md)). No large run has that.
 
