@@ -44,6 +44,7 @@ class RecordTest {
       Files.write(fileOf("cut"), Arrays.copyOf(whole, bytes));
       follow("cut", 4);
       assertThat(texts(export("cut"))).containsExactly("1", "2", "3", "4");
+      assertThat(only("damaged", export("cut"))).isEmpty();
     }
   }
 
