@@ -47,7 +47,7 @@ Old and new ran at the same time on different cores of a busy machine. The old l
 | **all, in calm** | | **12.6, 12.5, 11.8, 11.3** | **7.1, 7.4, 6.2, 5.1** |
 | **all, in the run of crashes** | | **15.3, 15.1, 14.4, 12.5** | **9.0, 9.1, 7.2, 6.4** |
 
-That is 46% less in calm, and none of it is Harrow's gain. The gain of huge pages is within the noise, though three pairs of four favoured them.
+That is 46% less in calm, and none of it is Harrow's gain. The gain of huge pages is within the noise, though two pairs of three favoured them.
 Nothing is checked less: a simulated run with crashes, cuts, pauses and joins gives the same report as before. The first packet after a quiet tick now waits for the next tick, which only makes a run harder.
 
 **Not chosen.** The full compiler saved about a point in the reader and the line, but took 19% of the core in the first seconds and 9% in the run of crashes.
