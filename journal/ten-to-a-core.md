@@ -28,4 +28,5 @@ No promise was broken and nothing was missed. One seed of three misses the bar o
 
 The nodes answer a full machine with longer batches, so a dearer packet shows as waiting more than as load.
 
-**The tail is two transients,** and mostly receipts. One is the first four seconds of load, in the seeds that move many children. The other is at 14 to 17 s in both of those seeds, with no event and no view, and was not traced.
+**The tail is two transients,** and mostly receipts. One is the first four seconds of load, in the seeds that move many children. The other is at 14 to 17 s in both of those seeds, with no event and no view.
+In seed 28 it begins as `Slack`'s hold-down ends in many groups at once, and early receipts go from 100 frames a second to 1,100. That this is the cause was not tested.
