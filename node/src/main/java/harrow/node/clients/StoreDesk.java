@@ -32,6 +32,12 @@ import org.jspecify.annotations.Nullable;
  * nobody uses the store has nothing here.
  */
 final class StoreDesk implements Bulk.Listener {
+  /**
+   * A round looks at every group, so the next waits a millisecond for each so many of them. Rounds
+   * then take a tenth of the thread at most.
+   */
+  private static final int GROUPS_FOR_MS = 64;
+
   final WatchedStore store;
   final Sends sends;
   final Switchboard switchboard;
@@ -53,6 +59,7 @@ final class StoreDesk implements Bulk.Listener {
   private long memberships;
   private long nowUs;
   private long dueUs = NEVER;
+  private long restsUntilUs = Long.MIN_VALUE;
   private boolean stopping;
 
   StoreDesk(
@@ -216,7 +223,8 @@ final class StoreDesk implements Bulk.Listener {
       groups.values().forEach(wasOverdue ? at -> at.kept.onChanged() : GroupStore::onDiskOverdue);
       wake();
     }
-    if (nowUs >= dueUs) {
+    if (nowUs >= Math.max(dueUs, restsUntilUs)) {
+      restsUntilUs = nowUs + groups.size() / GROUPS_FOR_MS * MS;
       dueUs = inheritance.advance(nowUs);
       for (GroupStore at : List.copyOf(groups.values())) {
         long nextUs = at.advance(nowUs);
@@ -228,7 +236,7 @@ final class StoreDesk implements Bulk.Listener {
   }
 
   long dueUs() {
-    return Math.min(dueUs, store.dueUs(nowUs));
+    return Math.min(Math.max(dueUs, restsUntilUs), store.dueUs(nowUs));
   }
 
   @SuppressWarnings("ReferenceEquality") // The list can be long, and is replaced when it changes.
