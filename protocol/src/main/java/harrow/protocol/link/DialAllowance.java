@@ -1,5 +1,6 @@
 package harrow.protocol.link;
 
+import harrow.protocol.session.Debt;
 import harrow.protocol.congestion.Budget;
 import harrow.protocol.station.Agenda;
 
@@ -9,7 +10,7 @@ final class DialAllowance {
 
   private final Budget budget;
   private final int parts;
-  private long paidUpUs = Agenda.LONG_AGO;
+  private final Debt debt = new Debt();
 
   /** They may take one part in so many of the uplink's known rate. */
   DialAllowance(Budget budget, int parts) {
@@ -24,9 +25,6 @@ final class DialAllowance {
   /** The same, where so many nodes share that part. */
   boolean take(long nowUs, int nodes) {
     long costUs = (long) (Agenda.SECOND * parts * nodes * Uplink.DIAL_BYTES / budget.knownRate());
-    long paidUs = Math.max(paidUpUs, nowUs) + costUs;
-    boolean allowed = paidUs - nowUs <= Math.max(BURST * costUs, Agenda.SECOND);
-    paidUpUs = allowed ? paidUs : paidUpUs;
-    return allowed;
+    return debt.take(nowUs, costUs, Math.max(BURST * costUs, Agenda.SECOND));
   }
 }

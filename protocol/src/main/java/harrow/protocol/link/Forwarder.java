@@ -50,9 +50,6 @@ final class Forwarder {
   /** A token bucket. */
   private boolean charge(Link sender, int bytes) {
     long costUs = Math.max(bytes, LEAST_BYTES) * Agenda.SECOND / RATE;
-    long paidUs = Math.max(sender.forwardedUntilUs, station.nowUs()) + costUs;
-    boolean allowed = paidUs - station.nowUs() <= BURST_US;
-    sender.forwardedUntilUs = allowed ? paidUs : sender.forwardedUntilUs;
-    return allowed;
+    return sender.forwarded.take(station.nowUs(), costUs, BURST_US);
   }
 }

@@ -1,5 +1,6 @@
 package harrow.protocol.link;
 
+import harrow.protocol.session.Debt;
 import static harrow.protocol.station.Agenda.LONG_AGO;
 import static harrow.protocol.station.Agenda.SECOND;
 
@@ -32,7 +33,7 @@ final class GroupQueues {
   private static final class Backlog {
     final ArrayDeque<Waiting> queue = new ArrayDeque<>(0);
     long bytes;
-    long paidUpUs = LONG_AGO;
+    final Debt debt = new Debt();
 
     /** Of its first frame: how much has left, and how much of other long ones has passed it. */
     int sentBytes;
@@ -56,14 +57,11 @@ final class GroupQueues {
 
   /** Counts a control frame of that length, and returns whether it is too much to go at once. */
   boolean exceedsShare(long nowUs, String group, int length) {
-    backlogs.values().removeIf(backlog -> backlog.queue.isEmpty() && backlog.paidUpUs < nowUs);
+    backlogs.values().removeIf(backlog -> backlog.queue.isEmpty() && backlog.debt.paidUpUs() < nowUs);
     Backlog backlog = backlogs.computeIfAbsent(group, _ -> new Backlog());
-    long paidUpUs = Math.max(backlog.paidUpUs, nowUs) + length * SECOND / BYTES_PER_SECOND;
-    if (length > LONG_BYTES || paidUpUs - nowUs > BURST_BYTES * SECOND / BYTES_PER_SECOND) {
-      return true;
-    }
-    backlog.paidUpUs = paidUpUs;
-    return false;
+    return length > LONG_BYTES
+        || !backlog.debt.take(
+            nowUs, length * SECOND / BYTES_PER_SECOND, BURST_BYTES * SECOND / BYTES_PER_SECOND);
   }
 
   void add(String group, Waiting waiting) {

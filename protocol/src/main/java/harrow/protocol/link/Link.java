@@ -1,5 +1,6 @@
 package harrow.protocol.link;
 
+import harrow.protocol.session.Debt;
 import static harrow.protocol.station.Agenda.LONG_AGO;
 
 import harrow.crypto.Credential;
@@ -68,7 +69,7 @@ public final class Link implements Channel {
   long countedBytes;
 
   /** At a relay, up to when the peer has used its share (W6). */
-  long forwardedUntilUs = LONG_AGO;
+  final Debt forwarded = new Debt();
 
   /** Whether the peer is a revoked relay that has yet to be hung up on (R2). */
   boolean isDismissed;

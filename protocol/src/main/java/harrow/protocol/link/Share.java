@@ -1,5 +1,6 @@
 package harrow.protocol.link;
 
+import harrow.protocol.session.Debt;
 import harrow.protocol.congestion.Budget;
 import harrow.protocol.station.Agenda;
 
@@ -13,7 +14,7 @@ final class Share {
 
   private final Budget budget;
   private final int parts;
-  private long paidUpUs = Agenda.LONG_AGO;
+  private final Debt debt = new Debt();
 
   Share(Budget budget) {
     this(budget, PARTS);
@@ -26,11 +27,11 @@ final class Share {
 
   /** From when more may be sent. */
   long openAtUs() {
-    return paidUpUs - timeUs(BURST_BYTES);
+    return debt.paidUpUs() - timeUs(BURST_BYTES);
   }
 
   void spend(long nowUs, long bytes) {
-    paidUpUs = Math.max(paidUpUs, nowUs) + timeUs(bytes);
+    debt.spend(nowUs, timeUs(bytes));
   }
 
   private long timeUs(long bytes) {

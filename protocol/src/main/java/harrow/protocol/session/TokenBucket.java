@@ -4,7 +4,7 @@ package harrow.protocol.session;
 public final class TokenBucket {
   private final long intervalUs;
   private final long burstUs;
-  private long paidUntilUs = Long.MIN_VALUE;
+  private final Debt debt = new Debt();
 
   public TokenBucket(int burst, double perSecond) {
     intervalUs = (long) (1_000_000 / perSecond);
@@ -12,11 +12,6 @@ public final class TokenBucket {
   }
 
   public boolean take(long nowUs) {
-    long nextUs = Math.max(paidUntilUs, nowUs) + intervalUs;
-    if (nextUs - nowUs > burstUs) {
-      return false;
-    }
-    paidUntilUs = nextUs;
-    return true;
+    return debt.take(nowUs, intervalUs, burstUs);
   }
 }
