@@ -57,8 +57,7 @@ final class NodeCommand implements Callable<Integer> {
 
   // Off by default: a cut of an idle link is noticed later, and one that parts only two devices and
   // not their sites is not noticed until either sends. It takes an idle site from about 100 MB a
-  // day
-  // to under 10. Turn it on where each byte is paid for. See journal/metered-sites.md.
+  // day to under 10. Turn it on where each byte is paid for. See journal/metered-sites.md.
   @Option(
       names = "--metered",
       description =

@@ -62,7 +62,7 @@ public final class Client implements AutoCloseable {
       Thread.ofPlatform().daemon().name("harrow-client").unstarted(this::serve);
   private volatile Session session;
   private volatile Runnable afterBatch = () -> {};
-  private final Absences absences = new Absences();
+  private volatile Consumer<Absence> absences = _ -> {};
   private final Store store = new Store(this::session, this::call);
   private final Keeping keeping;
 
@@ -75,7 +75,7 @@ public final class Client implements AutoCloseable {
         new Session(
             Connection.open(socket, clock),
             this::tell,
-            absences,
+            this::tellAbsence,
             wanted,
             positions,
             store,
@@ -126,7 +126,11 @@ public final class Client implements AutoCloseable {
    * with the latest for its own view: {@link #status} may already speak of a later one.
    */
   public void onAbsence(Consumer<Absence> hearer) {
-    absences.listen(absence -> call(() -> hearer.accept(absence)));
+    absences = absence -> call(() -> hearer.accept(absence));
+  }
+
+  private void tellAbsence(Absence absence) {
+    absences.accept(absence);
   }
 
   /**
@@ -355,7 +359,8 @@ public final class Client implements AutoCloseable {
 
   /** Under the lock, so that a group which is being left is not joined again. */
   private synchronized void resume(Connection connection) {
-    session = new Session(connection, this::tell, absences, wanted, positions, store, keeping);
+    session =
+        new Session(connection, this::tell, this::tellAbsence, wanted, positions, store, keeping);
     if (isClosed()) {
       session.close();
     }

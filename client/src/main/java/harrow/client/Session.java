@@ -40,7 +40,7 @@ final class Session {
 
   private final Connection connection;
   private final Consumer<Event> listener;
-  private final Absences absences;
+  private final Consumer<Absence> absences;
   private final Set<String> wanted;
   private final Positions positions;
   private final Memberships memberships;
@@ -58,7 +58,7 @@ final class Session {
   Session(
       Connection connection,
       Consumer<Event> listener,
-      Absences absences,
+      Consumer<Absence> absences,
       Set<String> wanted,
       Positions positions,
       Store store,
@@ -228,15 +228,6 @@ final class Session {
     return status;
   }
 
-  /**
-   * Under the lock, so that the answer cannot come first, and is taken on the listener's thread.
-   */
-  synchronized void askStatusIfIn(String group, Consumer<Status> answer) {
-    if (memberships.find(group) != null) {
-      var _ = status().thenAccept(answer);
-    }
-  }
-
   synchronized void probe(String address) {
     if (!ended) {
       connection.write(Wire.request("probe").put("address", address));
@@ -285,10 +276,10 @@ final class Session {
       case "stored" -> calls.succeed(Wire.text(json, "ref"), StoreWire.stamp(json));
       case "rekeying" -> listener.accept(new Event.Rekeying(Wire.text(json, "group")));
       case "view" -> {
-        absences.onView(this, json);
+        absences.accept(Wire.absence(json));
         onView(Wire.view(json));
       }
-      case "missing" -> absences.tell(Wire.absence(json));
+      case "missing" -> absences.accept(Wire.absence(json));
       case "belongs" -> complete(awaitedLists.remove(Wire.text(json, "ref")), List.of());
       case "gap" -> onGap(json);
       case "kept", "kept_had", "kept_through", "keeping_failed" -> keeping.take(json);

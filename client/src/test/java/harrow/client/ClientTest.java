@@ -56,17 +56,13 @@ class ClientTest extends PlayedNode {
   }
 
   @Test
-  void anEarlierNodeIsAskedWhoIsMissingFromItsView() throws Exception {
+  void aViewSaysWhoIsMissingAndSoDoesItsCorrection() throws Exception {
     BlockingQueue<Absence> told = new LinkedBlockingQueue<>();
     client.onAbsence(told::add);
-    say("{'event':'view','group':'g','view':'w','me':'a/1','members':['a/1','b/1']}");
-    events.take();
-    var _ = client.leave("g");
-
-    assertThat(request().get("op").asText()).isEqualTo("status");
+    say("{'event':'view','group':'g','view':'w','me':'a/1','members':['a/1','b/1'],'missing':[]}");
     say(
-        "{'event':'status','groups':[{'group':'g','view':'w','missing':['d'],"
-            + "'missing_complete':true,'passing':['b']}]}");
+        "{'event':'missing','group':'g','view':'w','missing':['d'],"
+            + "'missing_complete':true,'passing':['b']}");
     assertThat(told.take().complete()).isFalse();
     assertThat(told.take()).isEqualTo(new Absence("g", "w", List.of("d"), true, List.of("b")));
   }

@@ -5,10 +5,7 @@ import static harrow.protocol.station.Agenda.SECOND;
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
 
-/**
- * The readings in an offer (X2). An older build gives only the first, and so does a node whose
- * three agree.
- */
+/** The readings in an offer (X2). A node whose three agree gives only the first. */
 record Clocks(long valuesUs, long postsUs, long wallUs) {
   private static final long SAME_US = SECOND / 2;
 

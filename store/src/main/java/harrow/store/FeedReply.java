@@ -119,8 +119,7 @@ final class FeedReply {
 
     feed.mayFollowLost |= feed.beganAlone && theirs == null && posts.mayLackOwn();
     if (feed.mayFollowLost && !lacking.isEmpty()) {
-      // An earlier build expects a time switched off after the flag.
-      reply.part(new Writer(8).u8(Reply.CAVEATS).flag(true).number(0));
+      reply.part(new Writer(8).u8(Reply.CAVEATS).flag(true));
     }
     if (reply.isForOutsider && !posts.order.isSettled(feed.author.name())) {
       reply.part(new Writer(1).u8(Reply.UNSETTLED));

@@ -213,7 +213,6 @@ final class Partner {
   private void onReceipt(long serial, Reader in) {
     if (isOfPresentSession(in.number()) && serial == sentSerial) {
       repeatUs = NEVER;
-      second.isDeaf |= sent != null && sent.hasSecond() && in.remaining() == 0;
     }
   }
 
@@ -240,8 +239,7 @@ final class Partner {
     if (serial < heardSerial || !isOfPresentSession(offer.session())) {
       return;
     }
-    Writer receipt = new Writer(8).number(session);
-    send(Topic.RECEIPT, serial, (offer.hasSecond() ? receipt.flag(true) : receipt).toBytes());
+    send(Topic.RECEIPT, serial, new Writer(8).number(session).toBytes());
     if (serial == heardSerial) {
       return;
     }

@@ -50,9 +50,6 @@ final class SecondEcho {
     Round pulled = Round.NONE;
 
     Round sent = Round.NONE;
-
-    /** Whether it has ignored a round, as an earlier build does. Its first echo must then do. */
-    boolean isDeaf;
   }
 
   private final String self;
@@ -133,7 +130,7 @@ final class SecondEcho {
    */
   boolean isNews(Round round, Partner receiver, Echo.Sources side, boolean waits) {
     Edge edge = receiver.second;
-    if (askers.isEmpty() || edge.isDeaf || round.equals(edge.sent)) {
+    if (askers.isEmpty() || round.equals(edge.sent)) {
       return false;
     }
     if (!edge.heard.knowsOf(view.id(), askers) && !edge.sent.knowsOf(view.id(), askers)) {
@@ -149,8 +146,6 @@ final class SecondEcho {
     BitSet answered = new BitSet();
     if (partner.second.pulled.knowsOf(view.id(), whom)) {
       answered.or(partner.second.pulled.answered);
-    } else if (partner.second.isDeaf && partner.sources().view() == view.id()) {
-      answered.or(partner.sources().members());
     }
     if (partner.isHung() && view.members().contains(partner.neighbour.name())) {
       // The first echo waits for a disk that hung before it.

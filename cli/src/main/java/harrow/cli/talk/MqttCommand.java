@@ -77,8 +77,7 @@ public final class MqttCommand implements Callable<Integer> {
 
   // Off by default: it puts queued messages on a disk unencrypted, as nothing else in Harrow does.
   // With it a stored session keeps its plain messages too across a restart of the bridge. Turn it
-  // on
-  // where that disk is encrypted or guarded. See journal/last-wrong-answers.md.
+  // on where that disk is encrypted or guarded. See journal/last-wrong-answers.md.
   @Option(
       names = "--state",
       paramLabel = "DIR",

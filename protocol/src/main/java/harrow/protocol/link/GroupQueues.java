@@ -1,10 +1,9 @@
 package harrow.protocol.link;
 
-import harrow.protocol.session.Debt;
-import static harrow.protocol.station.Agenda.LONG_AGO;
 import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.protocol.api.Invariant;
+import harrow.protocol.session.Debt;
 import harrow.protocol.station.Promised;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -57,7 +56,9 @@ final class GroupQueues {
 
   /** Counts a control frame of that length, and returns whether it is too much to go at once. */
   boolean exceedsShare(long nowUs, String group, int length) {
-    backlogs.values().removeIf(backlog -> backlog.queue.isEmpty() && backlog.debt.paidUpUs() < nowUs);
+    backlogs
+        .values()
+        .removeIf(backlog -> backlog.queue.isEmpty() && backlog.debt.paidUpUs() < nowUs);
     Backlog backlog = backlogs.computeIfAbsent(group, _ -> new Backlog());
     return length > LONG_BYTES
         || !backlog.debt.take(

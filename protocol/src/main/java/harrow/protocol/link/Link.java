@@ -1,12 +1,12 @@
 package harrow.protocol.link;
 
-import harrow.protocol.session.Debt;
 import static harrow.protocol.station.Agenda.LONG_AGO;
 
 import harrow.crypto.Credential;
 import harrow.protocol.api.Address;
 import harrow.protocol.api.Protocol;
 import harrow.protocol.api.Status;
+import harrow.protocol.session.Debt;
 import harrow.protocol.session.Session;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Contact;

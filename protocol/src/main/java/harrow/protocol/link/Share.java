@@ -1,7 +1,7 @@
 package harrow.protocol.link;
 
-import harrow.protocol.session.Debt;
 import harrow.protocol.congestion.Budget;
+import harrow.protocol.session.Debt;
 import harrow.protocol.station.Agenda;
 
 /** A token bucket for traffic that any enrolled device can cause: a part of the uplink's rate. */
