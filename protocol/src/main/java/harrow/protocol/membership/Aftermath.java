@@ -91,6 +91,20 @@ final class Aftermath {
     }
   }
 
+  /** A11: takes what the last view's own totals have proved since the install. */
+  void pollLast(View last) {
+    if (open.peekLast() instanceof Ended ended && ended.pending == last.pending()) {
+      long proved = last.stability().provedFor(ended.movers);
+      if (proved > 0) {
+        while (open.size() > 1) {
+          open.remove().end(true);
+        }
+        ended.settle(proved);
+        forgetSettled();
+      }
+    }
+  }
+
   /** The sends that were sealed anew (V22) may have been all that a view owed. */
   void forgetSettled() {
     open.removeIf(ended -> !ended.pending.owesOutcomes());

@@ -309,6 +309,7 @@ final class Seat implements Surroundings {
   @Override
   public void onDecided(View next, List<Member> movers, RollCall attempt) {
     Roster roster = next.roster();
+    views.onDecided(movers, attempt.caller() instanceof Channel up ? tree.edge(up) : null);
     quarantine.onDecided(roster);
     attendance.onDecided(roster, attempt);
     credentials.onDecided(roster, attempt::branchesByName);

@@ -2,6 +2,7 @@ package harrow.protocol.membership;
 
 import harrow.protocol.api.Counter;
 import harrow.protocol.frame.Entry;
+import harrow.protocol.frame.ReceiptFrame;
 import harrow.protocol.frame.StreamFrame;
 import harrow.protocol.frame.TreeFrame;
 import harrow.protocol.frame.TreeFrame.Report;
@@ -52,6 +53,14 @@ final class Traffic {
         && previous.id() == frame.view()
         && previous.lists(from)) {
       view = previous;
+    }
+    if (views.closing() instanceof Closing closing
+        && closing.view().id() == frame.view()
+        && frame instanceof ReceiptFrame
+        && closing.view().lists(from)) {
+      calm = null;
+      closing.view().receive(from, frame, closing.hungFrom(from) || tree.edge(from) != null);
+      return true;
     }
 
     if (view != null && view.id() != satedView) {

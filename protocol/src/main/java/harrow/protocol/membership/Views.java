@@ -14,6 +14,7 @@ import harrow.protocol.frame.TreeFrame.Place;
 import harrow.protocol.keytree.ViewKey;
 import harrow.protocol.keytree.Witness;
 import harrow.protocol.ordering.View;
+import harrow.protocol.overlay.Tree;
 import harrow.protocol.register.LastMembership;
 import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Roster;
@@ -53,6 +54,8 @@ final class Views {
   private final String group;
   private @Nullable View current;
   private @Nullable View previous;
+
+  private @Nullable Closing closing;
 
   /** Of the view before the current one (K9). */
   private @Nullable Witness retired;
@@ -108,6 +111,21 @@ final class Views {
   /** The view before the current one, while a member may still be short of its cut (V7). */
   @Nullable View previous() {
     return previous;
+  }
+
+  /**
+   * The next view has been decided, and those come along. The edge is the one that its install came
+   * by. Without slack, the proof in the next view is cheaper.
+   */
+  void onDecided(List<Member> movers, Tree.@Nullable Edge up) {
+    closing =
+        current != null && current.stability().hasSlack()
+            ? new Closing(station.agenda, current, current.roster().placesOf(movers), up)
+            : null;
+  }
+
+  @Nullable Closing closing() {
+    return closing;
   }
 
   @Nullable View current() {
@@ -362,6 +380,11 @@ final class Views {
 
   void poll() {
     if (current != null) {
+      if (closing != null) {
+        closing.poll();
+        aftermath.pollLast(closing.view());
+        closing = closing.isOver(current) ? null : closing;
+      }
       aftermath.poll(current);
       previous = current.isSettled() ? null : previous;
     }
@@ -370,6 +393,7 @@ final class Views {
   /** Ends the membership: every send has its outcome, and the key is erased. */
   void close() {
     open = false;
+    closing = null;
     before.onLeft(
         current == null ? OptionalLong.empty() : OptionalLong.of(SignedLeaves.endOf(current)));
 

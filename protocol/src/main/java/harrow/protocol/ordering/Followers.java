@@ -79,16 +79,14 @@ public final class Followers {
   public void remove(Link link) {
     if (find(link) instanceof Follower follower) {
       follower.recallErrands(_ -> true);
-      release(link);
-    }
-  }
-
-  /** The child needs no more of this view, and still does its errands. */
-  public void release(Link link) {
-    if (find(link) instanceof Follower follower) {
       followers.remove(follower);
       subtree.remove(follower.branch);
     }
+  }
+
+  /** The child needs no more of this view. It still does its errands, and its sums still count. */
+  public void release(Link link) {
+    followers.removeIf(follower -> follower.link == link);
   }
 
   public void retain(Predicate<Link> kept) {

@@ -40,6 +40,10 @@ public final class AckSender {
     this.parent = parent;
   }
 
+  public boolean isFor(long id) {
+    return view == id;
+  }
+
   /** Returns whether more is waiting than one frame takes. */
   public boolean poll() {
     if (reviewed != subtree.changes()) {

@@ -56,6 +56,9 @@ public final class Stability {
   private long stable = -1;
   private boolean congested;
 
+  /** How far totals have been made for the members that move on together (A11). */
+  private long totalled;
+
   /** The function gives the sender of any delivered entry that is not yet stable. */
   public Stability(Scope scope, byte[] commitment, LongToIntFunction senderAt) {
     this.scope = scope;
@@ -141,17 +144,33 @@ public final class Stability {
       long acknowledged = subtree.acknowledged();
       if (acknowledged > stable
           && subtree.signers().places().nextClearBit(0) >= scope.roster.size()) {
-        lastSums().forEach(sum -> route(subtree.signers(), sum));
+        lastSums(0).forEach(sum -> route(subtree.signers(), sum));
         onStable(acknowledged);
       }
     }
   }
 
-  /** The subtree's sum for each sender's last entry that all of it has acknowledged. */
-  private List<TagSum> lastSums() {
+  /**
+   * A11: makes the totals if just those members are in this subtree, and sends totals on. Nothing
+   * becomes stable by them, since the others may yet need the entries.
+   */
+  public void passTotalsOf(BitSet movers) {
+    if (subtree.acknowledged() > totalled && subtree.signers().places().equals(movers)) {
+      lastSums(totalled).forEach(sum -> route(subtree.signers(), sum));
+      totalled = subtree.acknowledged();
+    }
+    if (router.poll(stable, congested)) {
+      scope.station.agenda.soon();
+    }
+  }
+
+  /**
+   * The subtree's sum for each sender's last entry after that, if all of it has acknowledged it.
+   */
+  private List<TagSum> lastSums(long after) {
     List<TagSum> sums = new ArrayList<>();
     BitSet seen = new BitSet();
-    for (long position = subtree.acknowledged(), start = subtree.start();
+    for (long position = subtree.acknowledged(), start = Math.max(after, subtree.start());
         position > start;
         position--) {
       int sender = senderAt.applyAsInt(position);
@@ -165,7 +184,7 @@ public final class Stability {
 
   /** V21: the subtree's sums, with those needs and one for each sender that they leave short. */
   public Receipts totalsSoFar(List<Receipts.Need> others) {
-    List<TagSum> sums = lastSums().stream().limit(Receipts.MAX_SUMS).toList();
+    List<TagSum> sums = lastSums(0).stream().limit(Receipts.MAX_SUMS).toList();
     Map<Integer, Long> last = new TreeMap<>();
     for (long position = Math.max(0, stable) + 1; position <= history.length(); position++) {
       last.put(senderAt.applyAsInt(position), position);
@@ -298,6 +317,11 @@ public final class Stability {
       }
     }
     return 0;
+  }
+
+  /** A11: the same by the totals that have come since. */
+  public long provedFor(BitSet movers) {
+    return Math.max(verify(), verifier.provedFor(movers));
   }
 
   /** A6: whether this member's entries are all stable, so that their totals should have come. */

@@ -26,6 +26,9 @@ final class Verifier {
   /** A9: it is kept apart, so that a false one neither hides the true one nor is traced. */
   private @Nullable TagSum early;
 
+  /** A11: the latest that lacks some members. It means nothing until the view has ended. */
+  private @Nullable Total ofSome;
+
   private long proved;
 
   Verifier(Counters counters, Keyring keys, BitSet everyone, Tracer tracer) {
@@ -40,10 +43,25 @@ final class Verifier {
   }
 
   void offer(Signers signers, TagSum sum) {
-    if (unproved.containsKey(sum.position())
-        && (unchecked == null || unchecked.sum.position() < sum.position())) {
-      unchecked = new Total(signers, sum);
+    if (!unproved.containsKey(sum.position())) {
+      return;
     }
+    if (signers.places().equals(everyone)) {
+      unchecked = later(unchecked, new Total(signers, sum));
+    } else {
+      ofSome = later(ofSome, new Total(signers, sum));
+    }
+  }
+
+  private static Total later(@Nullable Total held, Total fresh) {
+    return held == null || held.sum.position() < fresh.sum.position() ? fresh : held;
+  }
+
+  /** How far a total that has not been looked at proves that just those have delivered, or 0. */
+  long provedFor(BitSet members) {
+    Total total = ofSome;
+    ofSome = null;
+    return total != null && proves(members, total.signers, total.sum) ? total.sum.position() : 0;
   }
 
   void offerEarly(TagSum sum) {
