@@ -30,18 +30,22 @@ public final class Candidacy {
   /** Of so many, one nearly always ranks above a hundred real sites. */
   private static final int NAMES_TRIED_BY_ROOT = 2048;
 
+  /**
+   * How a member has asked to be listed.
+   *
+   * @param site the name or alias that it gave
+   * @param found what its site was called then
+   * @param relieved whether it stood aside alone, so that nobody's messages go through its full
+   *     processor
+   */
+  private record Listing(String site, String found, boolean relieved) {}
+
   private final Station station;
   private final Tree tree;
   private boolean provisional;
 
   /** It is fixed by the first answer, since a rank that moved later might move the root. */
   private Machine machine = Machine.ORDINARY;
-
-  /** Whether it stands aside alone, so that nobody's messages go through its full processor. */
-  private boolean relieved;
-
-  /** The same, as its installed view lists it. An answer may have led to no view. */
-  private boolean listedAsRelieved;
 
   /** Whether the view that it is about to make as a root leaves out more than one member. */
   private boolean splits;
@@ -50,9 +54,10 @@ public final class Candidacy {
 
   private final Flaps flaps = new Flaps();
 
-  // What it gave as its site in its last answer, and what that was called then.
-  private @Nullable String listedSite;
-  private @Nullable String foundSite;
+  private @Nullable Listing answered;
+
+  /** Only this moves its rank in the tree. An answer may lead to no view. */
+  private @Nullable Listing installed;
 
   public Candidacy(Station station, Tree tree) {
     this.station = station;
@@ -62,7 +67,7 @@ public final class Candidacy {
 
   /** Until a view lists it, a member's rank follows what it learns of its site. */
   public void rankAsJoiner(UplinkClass uplink) {
-    machine = listedSite == null ? Machine.of(station.load) : machine;
+    machine = answered == null ? Machine.of(station.load) : machine;
     long rank = rankOf(station.contact(), uplink);
     boolean unfit =
         !station.knowsItsSite()
@@ -77,7 +82,7 @@ public final class Candidacy {
   /** That view has been installed, without those members, who did not leave. */
   public void onInstalled(Roster roster, List<Member> lost) {
     flaps.onView(station.nowUs(), roster, lost);
-    listedAsRelieved = relieved;
+    installed = answered;
     viewSize = roster.size();
   }
 
@@ -101,33 +106,39 @@ public final class Candidacy {
    */
   public Contact listedAs(Contact contact, UplinkClass uplink, boolean inUse) {
     long rank = rankOf(contact, uplink);
-    Contact former = contact.inSite(requireNonNullElse(listedSite, contact.site()));
+    Listing last =
+        installed != null
+            ? installed
+            : requireNonNullElse(answered, new Listing(contact.site(), contact.site(), false));
+    Contact former = contact.inSite(last.site());
     boolean renamed = !former.equals(contact);
     Contact listed = contact;
-    boolean wasRelieved = relieved;
     boolean mayStandAside = !tree.isRoot() || (inUse && !splits && station.agenda.staysStarved());
-    relieved =
+    boolean relieved =
         station.agenda.isChronicallyStarved()
-            && (listedAsRelieved || (mayStandAside && hasFitterChild()));
+            && (last.relieved() || (mayStandAside && hasFitterChild()));
     if (relieved) {
       listed =
-          wasRelieved
+          last.relieved()
               ? former
               : worstAlias(contact.inSite(contact.name()), uplink, NAMES_TRIED, Long.MAX_VALUE);
     } else if (inUse && flaps.areRecent(station.nowUs())) {
       listed = worstAlias(contact, uplink, NAMES_TRIED, Long.MAX_VALUE);
+    } else if (installed != null && !tree.isSure()) {
+      // V21: the call is early, and its root is not yet the tree's.
+      answered = installed;
+      return former;
     } else if ((provisional || renamed) && wouldDisplace(rank)) {
       // A better class of uplink is meant to move the root.
       Contact aside = worstAlias(contact, uplink, NAMES_TRIED, Long.MAX_VALUE);
       listed = wouldDisplace(rankOf(aside, uplink)) ? contact : aside;
     } else if (renamed && tree.isRoot() && rankOf(former, uplink) < rank) {
       listed =
-          contact.site().equals(foundSite)
+          contact.site().equals(last.found())
               ? former
               : worstAlias(contact, uplink, NAMES_TRIED_BY_ROOT, rankOf(former, uplink));
     }
-    listedSite = listed.site();
-    foundSite = contact.site();
+    answered = new Listing(listed.site(), contact.site(), relieved);
     return listed;
   }
 
@@ -163,9 +174,13 @@ public final class Candidacy {
     return machine;
   }
 
+  /** T17: whoever is listed in a nominee's site then rises to its class. */
   private boolean wouldDisplace(long rank) {
     long root = tree.place().root();
-    return tree.parent() != null && !Rank.isProvisional(root) && rank < root;
+    long risen = Rank.behind(UplinkClass.NOMINATED, rank);
+    return tree.parent() != null
+        && !Rank.isProvisional(root)
+        && (Rank.sameSite(risen, root) ? risen : rank) < root;
   }
 
   private boolean hangsFromASilentView() {

@@ -76,6 +76,21 @@ class FlapsTest {
     assertThat(root.views).isEqualTo(views + 2);
   }
 
+  /** It answered the early call at its old rank, and so displaced the root of its side. */
+  @Test
+  void norDoesAHeadWhenItsSiteIsCutOff() {
+    Camp.Node head = camp.nodes.get(3);
+    flap(List.of(head));
+    flap(List.of(head));
+    camp.network.run(120 * SECOND);
+    camp.chat(5 * SECOND);
+    int views = head.views;
+
+    flap(camp.nodes.subList(3, 6));
+
+    assertThat(head.views).isEqualTo(views + 2);
+  }
+
   private void flap(List<Camp.Node> side) {
     for (Camp.Node other : camp.nodes) {
       if (!side.contains(other)) {

@@ -31,7 +31,7 @@ class StarvedHeadTest {
   }
 
   @Test
-  void itStandsAsideAtTheHeal() {
+  void afterTheHealNobodyHangsFromIt() {
     Camp.Node head = starveHeadOf(1);
     isolate(1);
     camp.chat(2 * Promised.SPLIT_US);
