@@ -64,6 +64,9 @@ final class Poller {
       links.station.counters.add(Counter.LINKS_DOWN, link.isWatched() ? 1 : 0);
       boolean fellSilent = link.credential() != null && link.isSuspect();
       verdictUs = agenda.nowUs();
+      if (fellSilent && link.isWatched() && link.drawsOnBudget()) {
+        links.uplink.onVerdict();
+      }
       reachability.giveUp(fellSilent ? watch.detector.outageBeganUs() : LONG_AGO);
       Address namesake = contest.concede();
       watch.end();

@@ -77,6 +77,9 @@ final class Uplink {
   /** The most that have been silent at once since a far peer was last heard. */
   private int mostSilent;
 
+  /** How many of the watched have been given up since then. */
+  private int givenUp;
+
   private long lostUs;
   private long urgentUs = Agenda.LONG_AGO;
   private long heardUs = Agenda.LONG_AGO;
@@ -142,7 +145,12 @@ final class Uplink {
   void onHeard(long nowUs) {
     heardUs = nowUs;
     cutOff = blackout = false;
-    mostSilent = 0;
+    mostSilent = givenUp = 0;
+  }
+
+  /** A watched far peer has been given up for its silence. */
+  void onVerdict() {
+    givenUp++;
   }
 
   /** A packet has come from within the site. */
@@ -152,12 +160,13 @@ final class Uplink {
 
   /**
    * L9: whether the uplink is what has failed, and not a machine at either end. All far peers are
-   * silent, more than can stall together, while this node goes on hearing its own site.
+   * silent, more than can stall together, while this node goes on hearing its own site. That has
+   * lasted longer than any outage, or the quickest links have already shown that it is no fade.
    */
   boolean hasFailed(long nowUs) {
     return mostSilent >= TOO_MANY_TO_STALL
-        && nowUs - heardUs > BLACKOUT_US
-        && heardNearbyUs > heardUs + 2 * Promised.FADE_US;
+        && (nowUs - heardUs > BLACKOUT_US || givenUp >= TOO_MANY_TO_STALL - 1)
+        && heardNearbyUs > heardUs + Promised.FADE_US;
   }
 
   /** True once in each spell in which no far peer has been heard for longer than any outage. */

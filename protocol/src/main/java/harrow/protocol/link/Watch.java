@@ -242,8 +242,8 @@ final class Watch {
         Math.max(askUs, inFlight ? ackDelayUs : 3 * ackDelayUs),
         jitterUs + TICK_US + restUs,
         health().beats(),
-        leastSilenceUs(),
-        detourUs(longRttUs, spacingUs));
+        uplinkFailed ? 0 : leastSilenceUs(),
+        uplinkFailed ? 0 : detourUs(longRttUs, spacingUs));
   }
 
   /** A fade may end on the longest route. Where beats are frequent, the next shows that first. */

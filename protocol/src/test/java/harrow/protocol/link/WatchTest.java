@@ -67,6 +67,25 @@ class WatchTest {
     assertThat(patienceForAStallUs(3, false)).isGreaterThan(2 * Promised.FADE_US);
   }
 
+  /** A site's groups waited for their quietest link, long after its busy ones had been given up. */
+  @Test
+  void nobodyWaitsForALongerRouteOnceOtherLinksHaveShownThatItIsNoFade() {
+    assertThat(verdictAfterOthersUs(1)).isEqualTo(verdictAfterOthersUs(0));
+    assertThat(verdictAfterOthersUs(2)).isLessThan(verdictAfterOthersUs(0) - 400 * MS);
+    assertThat(verdictAfterOthersUs(2)).isGreaterThan(OLD_US + Promised.FADE_US + RTT_US);
+  }
+
+  private static long verdictAfterOthersUs(int verdicts) {
+    Uplink uplink = new Uplink(0);
+    uplink.onHeard(OLD_US);
+    uplink.count(0, 3);
+    uplink.onHeardNearby(OLD_US + Promised.FADE_US + MS);
+    for (int verdict = 0; verdict < verdicts; verdict++) {
+      uplink.onVerdict();
+    }
+    return verdictUs(Level.IDLE, OLD_US, uplink);
+  }
+
   private static long patienceForAStallUs(int farLinks, boolean siteIsHeard) {
     return verdictUs(Level.OVERRUN, OLD_US, silent(farLinks, siteIsHeard))
         - verdictUs(Level.IDLE, OLD_US, silent(farLinks, siteIsHeard));
