@@ -28,8 +28,8 @@ final class StarvedWindow {
   }
 
   /**
-   * A node that has just started needs all of its time for joining its groups. That is over once it
-   * has had time to spare, or the time of a heal.
+   * A node that has just started needs its time for joining its groups, so it must answer twice as
+   * soon. That is over once it has had time to spare, or the time of a heal.
    */
   void onHeader(long nowUs, Level level) {
     firstUs = Math.min(firstUs, nowUs);
@@ -47,7 +47,7 @@ final class StarvedWindow {
         earnedBytes /= 2;
         halvedUs = nowUs;
       }
-    } else if (isWarm && inFlightBytes > bytes(level) / 2) {
+    } else if ((isWarm || lateUs < BEARABLE_US / 2) && inFlightBytes > bytes(level) / 2) {
       earnedBytes += arrivedBytes;
     }
   }

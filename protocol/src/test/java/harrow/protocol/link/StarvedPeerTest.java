@@ -28,6 +28,19 @@ class StarvedPeerTest {
   }
 
   @Test
+  void oneThatHasJustStartedEarnsMoreOnlyByPromptAnswers() {
+    StarvedWindow window = new StarvedWindow();
+    int first = window.bytes(Level.OVERRUN);
+    window.onHeader(nowUs, Level.OVERRUN);
+
+    window.onReceipt(nowUs, Level.OVERRUN, first, first, 700 * MS);
+    assertThat(window.bytes(Level.OVERRUN)).isEqualTo(first);
+
+    window.onReceipt(nowUs, Level.OVERRUN, first, first, 300 * MS);
+    assertThat(window.bytes(Level.OVERRUN)).isEqualTo(2 * first);
+  }
+
+  @Test
   void itsSteadyDelayDoesNotPutItInAnotherSite() {
     echo(5, MS, Level.IDLE);
     echo(20, 200 * MS, Level.OVERRUN);
