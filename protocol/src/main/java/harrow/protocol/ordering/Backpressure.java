@@ -9,13 +9,20 @@ import org.jspecify.annotations.Nullable;
  * What the links to a view's children say of how fast its messages should be numbered (O8, O14).
  */
 record Backpressure(Links links, Spreader spreader, Followers followers) {
+  /** A few busy groups may each presume this much of an ample uplink, whatever the others do. */
+  private static final double MOST_BY_USE = 1 / 4.0;
+
   /** The path of a view that is all in one site. Its limit grows in a few local round trips. */
   static Limit.Path localPath(long roundTripUs) {
     return new Limit.Path(roundTripUs, Limit.NONE, Limit.CAUTIOUS_RATE, true, false);
   }
 
-  /** What the links to the children show of a view that is in several sites. */
-  Limit.Path path(long roundTripUs, boolean pressed) {
+  /**
+   * What the links to the children show of a view that is in several sites.
+   *
+   * @param use the group's part of this node's traffic. Most groups leave an equal share unused
+   */
+  Limit.Path path(long roundTripUs, boolean pressed, double use) {
     double rate = spreader.narrowestRate();
     boolean ample = Spreader.isAmple(rate);
     // In slow start a known rate is twice what has been carried, and a thin uplink has no more.
@@ -24,7 +31,7 @@ record Backpressure(Links links, Spreader spreader, Followers followers) {
     return new Limit.Path(
         roundTripUs,
         rate,
-        share,
+        ample && !isCongested() ? Math.max(share, rate * Math.min(use, MOST_BY_USE)) : share,
         ample,
         !pressed && (isCongested() || (!ample && followers.anyLink(Link::isPeerLimited))));
   }

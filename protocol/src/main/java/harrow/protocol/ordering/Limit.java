@@ -96,6 +96,8 @@ final class Limit {
   private boolean isPrompt;
 
   private long measuredUs = LONG_AGO;
+  private double witnessed;
+  private long witnessedUs = LONG_AGO;
   private long lateUs = LONG_AGO;
   private long overrunUs = LONG_AGO;
   private long pressedUs = LONG_AGO;
@@ -183,6 +185,17 @@ final class Limit {
     }
   }
 
+  /**
+   * A view that this member did not number has carried that rate. Should it number a later one, on
+   * an ample path, it need not go by the last view alone, which a fault has stalled.
+   */
+  void onWitnessed(double weightPerSecond) {
+    if (weightPerSecond >= witnessed || agenda.nowUs() - witnessedUs > AMPLE_MEMORY_US) {
+      witnessed = weightPerSecond;
+      witnessedUs = agenda.nowUs();
+    }
+  }
+
   /** Entries have been waiting for a number for longer than a burst or a fade explains. */
   void onStandingQueue() {
     queuedUs = agenda.nowUs();
@@ -203,6 +216,10 @@ final class Limit {
   /** Nothing is measured while views follow each other quickly, so that time does not count. */
   void onNewView() {
     measuredUs = isRecent(measuredUs) ? agenda.nowUs() : measuredUs;
+    if (isAmple() && agenda.nowUs() - witnessedUs < AMPLE_MEMORY_US) {
+      onCarried(witnessed);
+    }
+    witnessedUs = LONG_AGO;
   }
 
   /** A site has come that has no part in what was measured. */

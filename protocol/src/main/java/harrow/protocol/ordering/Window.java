@@ -7,6 +7,7 @@ import harrow.protocol.roster.Rank;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.stability.Stability;
 import harrow.protocol.station.Level;
+import harrow.protocol.station.SigningBudget;
 import harrow.protocol.station.Station;
 
 /**
@@ -28,6 +29,7 @@ final class Window {
   private final Backpressure backpressure;
   private final Limit limit;
   private final RateSampler sampler;
+  private final SigningBudget.Meter traffic;
   private final long bornUs;
   private long roundTripUs;
   private boolean followsUnsettled;
@@ -47,6 +49,7 @@ final class Window {
     this.backpressure = backpressure;
     limit = context.admission().limit;
     sampler = new RateSampler(log, limit);
+    traffic = context.traffic();
     bornUs = station.nowUs();
   }
 
@@ -54,15 +57,18 @@ final class Window {
   void follow(Window old, boolean hasNewSites, boolean numbers) {
     followsUnsettled = !old.stability.isSettled();
     hasUntriedSite = hasNewSites || (old.hasUntriedSite && old.log.freed() < 4 * FIRST_WEIGHT);
+    double carried =
+        old.log.carried() * (double) SECOND / Math.max(SECOND, station.nowUs() - old.bornUs);
     if (numbers) {
       limit.setPath(path());
       limit.onNewView();
       // A member that has only now become the sequencer has measured nothing but this.
-      limit.onCarried(
-          old.log.carried() * (double) SECOND / Math.max(SECOND, station.nowUs() - old.bornUs));
+      limit.onCarried(carried);
       if (hasNewSites) {
         limit.onNewSite();
       }
+    } else {
+      limit.onWitnessed(carried);
     }
   }
 
@@ -142,7 +148,7 @@ final class Window {
     if (pressed) {
       limit.onPressed();
     }
-    Limit.Path path = backpressure.path(roundTripUs, pressed);
+    Limit.Path path = backpressure.path(roundTripUs, pressed, traffic.part());
     boolean behind = stability.subtree().acknowledgedByMe() < log.end() && stability.isSettled();
     // The links say nothing of a member that is out of the tree, or has yet to finish a flush.
     return behind || (path.ample() && (isUnfed() || isStillUnsettled())) ? path.doubted() : path;

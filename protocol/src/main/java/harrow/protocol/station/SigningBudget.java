@@ -117,6 +117,12 @@ public final class SigningBudget {
           && (agenda.nowUs() - congestedUs >= CONGESTION_US || followsSilence || isMinor());
     }
 
+    /** This group's part of the node's latest messages. It may pass 1 when all have stopped. */
+    public double part() {
+      double node = Math.max(1, ofNode.at(agenda.nowUs()));
+      return ofGroup.at(agenda.nowUs()) * NODE_MEMORY_US / (GROUP_MEMORY_US * node);
+    }
+
     /** The signatures of all such groups together add a few percent to the traffic at most. */
     private boolean isMinor() {
       return ofGroup.at(agenda.nowUs()) * 4 * Math.max(4, groups)

@@ -157,6 +157,31 @@ class LimitTest {
   }
 
   @Test
+  void aNewSequencerOfAnAmplePathGoesByTheBestViewThatItHasSeen() {
+    limit.onWitnessed(300_000);
+    agenda.moveTo(30 * SECOND);
+    limit.onWitnessed(20_000);
+
+    limit.setPath(AMPLE);
+    limit.onNewView();
+    assertThat(limit.rate()).isEqualTo(300_000);
+
+    limit.onSample(0, 2 * 3900 * MS, limit.rate());
+    limit.onNewView();
+    assertThat(limit.rate()).as("until it knows better").isEqualTo(150_000);
+  }
+
+  @Test
+  void oneOfAThinPathDoesNot() {
+    limit.onWitnessed(300_000);
+
+    limit.setPath(CALM);
+    limit.onNewView();
+
+    assertThat(limit.rate()).isEqualTo(8000);
+  }
+
+  @Test
   void oneLateMessageOfAQuietGroupIsNoMeasureOfThePath() {
     limit.setPath(AMPLE);
 
