@@ -212,7 +212,7 @@ final class Posts {
     dueUs = Math.min(dueUs, itsDueUs);
   }
 
-  /** A keyed repeat replaces its first, so a reader that had yet to get that would have neither. */
+  /** A keyed message is never hidden, since it removes those that it replaces. */
   private void noteToken(Feed feed, Post post, long leftUs) {
     if (isOwn(feed)) {
       tokens.onOwn(feed, post, leftUs);

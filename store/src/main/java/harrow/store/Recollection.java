@@ -76,14 +76,13 @@ final class Recollection {
     return records.nowUs() - pendingSinceUs < PATIENCE_US;
   }
 
-  /** No recipient drops a keyed repeat, so nothing is gained by keeping one out of the view. */
-  Recall recall(Posts posts, boolean isKeyed) {
+  Recall recall(Posts posts) {
     advance();
-    boolean hasLost = hasLost(posts, isKeyed ? FeedHeader.Kind.KEYED : FeedHeader.Kind.MESSAGES);
+    boolean hasLost = hasLost(posts);
     if (!hasLost && haveAllGiven()) {
       return Recall.WHOLE;
     }
-    return isKeyed || isAlone() || (!hasLost && hasView && havePresentGiven())
+    return isAlone() || (!hasLost && hasView && havePresentGiven())
         ? Recall.OF_VIEW
         : Recall.PARTIAL;
   }
@@ -101,9 +100,9 @@ final class Recollection {
   }
 
   /** Whether a message that this disk never had has gone, and so may have left a token behind. */
-  private boolean hasLost(Posts posts, FeedHeader.Kind kind) {
+  private boolean hasLost(Posts posts) {
     return posts.feeds.of(records.self().name()).stream()
-        .filter(feed -> feed.header.kind() == kind && !posts.feeds.isVoid(feed))
+        .filter(feed -> feed.header.kind() == FeedHeader.Kind.MESSAGES && !posts.feeds.isVoid(feed))
         .filter(feed -> feed.idleUs(records.nowUs()) < Tokens.GRACE_US)
         .anyMatch(
             feed -> feed.had.firstAbsent(1) <= Math.max(feed.extent.lastSeq, feed.expiredSeq));

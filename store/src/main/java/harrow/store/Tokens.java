@@ -66,12 +66,15 @@ public final class Tokens {
       Function<Body, LivePost> store) {
     Body body = new Body(plain.payload(), plain.keepS(), plain.key(), null, idOf(token));
     if (!notes.has(body.token())) {
-      if (notes.isFull()) {
+      // No recipient could drop its repeat, which would replace the first, and all that came since.
+      if (!body.key().isEmpty()) {
+        throw new Refusal("a send cannot have both once and key: give state a key, and orders once");
+      } else if (notes.isFull()) {
         throw new Refusal(
             "this node remembers %s tokens of %s; wait for some to expire"
                 .formatted(notes.most, records.group));
       }
-      Recall recall = recollection.recall(posts, !body.key().isEmpty());
+      Recall recall = recollection.recall(posts);
       return new First(store.apply(body), recall);
     }
     Repeat repeat = repeat(token, body, file);

@@ -188,6 +188,9 @@ public final class PubCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "--key, --once and --file need --keep, such as --keep 24h");
     }
+    if (key != null && once != null) {
+      throw new IllegalArgumentException("--once goes without --key");
+    }
     if ((keep != null && resend) || (path != null && (key != null || whole))) {
       throw new IllegalArgumentException(
           "--keep goes without --resend, and --file without --key or --whole");

@@ -13,11 +13,9 @@ import harrow.store.Limits;
 import harrow.store.Refusal;
 import harrow.store.Tokens;
 import harrow.store.kept.Body;
-import harrow.store.kept.Cursor;
 import harrow.store.kept.Digest;
 import harrow.store.kept.LivePost;
 import harrow.store.kept.MessageId;
-import harrow.testing.OpenBug;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -80,7 +78,7 @@ class TokensTest extends KeptCamp {
 
   @Test
   void anEmptiedDiskLearnsTheTokensOfTheMessagesThatItFetchesBack() throws IOException {
-    LivePost first = sendAndLoseDisk("", HOUR_S);
+    LivePost first = sendAndLoseDisk(HOUR_S);
     camp.link(ana, bo, cy);
     camp.settle();
 
@@ -91,7 +89,7 @@ class TokensTest extends KeptCamp {
 
   @Test
   void eachDeviceIsToldOneCopyOfARepeatAndNoGapForTheOther() throws IOException {
-    LivePost first = sendAndLoseDisk("", 2 * HOUR_S);
+    LivePost first = sendAndLoseDisk(2 * HOUR_S);
     once(ana, "17", "go");
     camp.link(ana, cy, bo);
     camp.settle();
@@ -108,7 +106,7 @@ class TokensTest extends KeptCamp {
   /** It was confirmed as saved, and nobody could refuse it. */
   @Test
   void anotherPayloadUnderAForgottenTokenIsNoRepeat() throws IOException {
-    sendAndLoseDisk("", HOUR_S);
+    sendAndLoseDisk(HOUR_S);
     once(ana, "17", "stay");
     camp.link(ana, bo, cy);
     camp.settle();
@@ -128,16 +126,14 @@ class TokensTest extends KeptCamp {
     assertThat(held(bo)).containsExactly("go");
   }
 
+  /** B2080: after a lost disk, its repeat would be told again as a replacement. */
   @Test
-  @OpenBug(id = "B2080", failsWith = "what it is told again")
-  void aKeyedRepeatIsToldOnce() throws IOException {
-    sendAndLoseDisk("convoy", HOUR_S);
-    Cursor cursor = after(bo, null).next();
-    once(ana, "17", "go", "convoy", HOUR_S);
-    camp.link(ana, bo, cy);
-    camp.settle();
-
-    assertThat(words(after(bo, cursor))).as("what it is told again").isEmpty();
+  void aKeyedSendIsRefusedAndLeavesItsTokenUnused() {
+    assertThatThrownBy(() -> once(ana, "17", "go", "convoy", HOUR_S))
+        .isInstanceOf(Refusal.class)
+        .hasMessageContaining("both once and key");
+    assertThat(held(ana)).isEmpty();
+    assertThat(once(ana, "17", "stay")).isInstanceOf(Tokens.First.class);
   }
 
   /** These bytes are what a disk has from before messages bore their tokens. */
@@ -154,8 +150,8 @@ class TokensTest extends KeptCamp {
   }
 
   /** Only bo has the message. */
-  private LivePost sendAndLoseDisk(String key, int keepS) throws IOException {
-    LivePost first = ((Tokens.First) once(ana, "17", "go", key, keepS)).live();
+  private LivePost sendAndLoseDisk(int keepS) throws IOException {
+    LivePost first = ((Tokens.First) once(ana, "17", "go", "", keepS)).live();
     camp.link(ana, bo);
     camp.settle();
     empty(ana, 0);
