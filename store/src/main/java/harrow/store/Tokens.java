@@ -68,7 +68,8 @@ public final class Tokens {
     if (!notes.has(body.token())) {
       // No recipient could drop its repeat, which would replace the first, and all that came since.
       if (!body.key().isEmpty()) {
-        throw new Refusal("a send cannot have both once and key: give state a key, and orders once");
+        throw new Refusal(
+            "a send cannot have both once and key: give state a key, and orders once");
       } else if (notes.isFull()) {
         throw new Refusal(
             "this node remembers %s tokens of %s; wait for some to expire"

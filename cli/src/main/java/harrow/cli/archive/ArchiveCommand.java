@@ -90,7 +90,8 @@ public final class ArchiveCommand implements Callable<Integer> {
                 .handle((_, refusal) -> refusal == null ? null : onRefusal(recorder, refusal));
       }
       if (ms % Recorder.ALIVE_MS == 0 && probe.isDone()) {
-        probe = client.checkBelongs(name).thenRun(recorder::onAlive);
+        long askedMs = System.currentTimeMillis();
+        probe = client.checkBelongs(name).thenRun(() -> recorder.onAlive(askedMs));
       }
       files.look();
       recorder.sync();

@@ -31,7 +31,13 @@ final class Progress {
   /** The last time at which it surely was, or 0. */
   long presentMs;
 
-  /** Why it has not been since. */
+  /**
+   * All that had reached the node by this time is recorded. A line's own time does not show that,
+   * since a recorder that is behind writes old news.
+   */
+  long wholeMs;
+
+  /** Why it is not in the group. */
   String absence = "";
 
   private final Map<Feed, Spans> kept = new HashMap<>();
@@ -47,12 +53,19 @@ final class Progress {
     }
     String event = line.path("event").asText();
     if (event.equals("start")) {
-      absence = isPresent ? "the recorder was killed, or its machine stopped" : absence;
+      absence =
+          isPresent
+              ? "the recorder was killed, or could not write, or its machine stopped"
+              : absence;
       isPresent = hasDamage = false;
       group = line.path("group").asText();
       recorder = line.path("recorder").asText();
     }
-    isPresent |= event.equals("view");
+    if (!isPresent && event.equals("view")) {
+      isPresent = true;
+      wholeMs = line.path("at_ms").asLong();
+    }
+    wholeMs = line.path("asked_ms").asLong(wholeMs);
     presentMs = isPresent ? line.path("at_ms").asLong() : presentMs;
     cursor = hasDamage ? cursor : line.path("cursor").asText(cursor);
     switch (event) {

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * share a line, so each is there exactly once however the process ends. Any thread may call it.
  */
 final class Recorder implements Closeable {
-  /** A quiet record gets a line this often, which bounds the time that a kill leaves in doubt. */
+  /** The node is asked this often, which bounds the time that a kill leaves in doubt. */
   static final long ALIVE_MS = 10_000;
 
   private static final long STANDSTILL_MS = 3 * ALIVE_MS;
@@ -151,10 +151,10 @@ final class Recorder implements Closeable {
     write(reason == null ? line : line.put("reason", reason));
   }
 
-  /** The node has answered, so all that it had told before has been recorded. */
-  synchronized void onAlive() {
-    if (progress.isPresent && Math.abs(wallMs.getAsLong() - progress.presentMs) >= ALIVE_MS / 2) {
-      write(line("alive"));
+  /** The node has answered, so all that it had told before it was asked has been recorded. */
+  synchronized void onAlive(long askedMs) {
+    if (progress.isPresent) {
+      write(line("alive").put("asked_ms", askedMs));
     }
   }
 
@@ -171,7 +171,7 @@ final class Recorder implements Closeable {
   }
 
   private void markUnrecorded(String reason) {
-    append(line("unrecorded").put("since_ms", progress.presentMs).put("reason", reason));
+    append(line("unrecorded").put("since_ms", progress.wholeMs).put("reason", reason));
   }
 
   private void append(ObjectNode line) {

@@ -74,18 +74,19 @@ class RecordTest {
     byte[] atKill;
     try (Recorder hq = start("hq")) {
       nowMs = 11_000;
-      hq.onAlive();
+      hq.onAlive(nowMs);
       atKill = Files.readAllBytes(fileOf("hq"));
     }
     Files.write(fileOf("hq"), atKill);
     nowMs = 20_000;
     try (Recorder hq = start("hq")) {
       nowMs = 21_000;
+      hq.onAlive(nowMs);
       hq.on(new Event.Left("ops", Event.Left.DISCONNECTED, false));
       nowMs = 25_000;
       enter(hq, "hq");
       nowMs = 59_000;
-      hq.onAlive();
+      hq.onAlive(nowMs);
     }
 
     assertThat(only("unrecorded", export("hq")))
@@ -93,11 +94,29 @@ class RecordTest {
             "%s %s %s"
                 .formatted(seconds(it, "time"), seconds(it, "until"), it.get("reason").asText()))
         .containsExactly(
-            "11 20 the recorder was killed, or its machine stopped",
+            "11 20 the recorder was killed, or could not write, or its machine stopped",
             "21 25 its node was not running",
             "25 59 the recorder or its node stood still, or the clock was set");
     assertThat(export("hq").getFirst().get("event").asText()).isEqualTo("begin");
     assertThat(export("hq").getLast().get("event").asText()).isEqualTo("end");
+  }
+
+  /** B2140: what the node had dropped was older than the last line that the recorder read. */
+  @Test
+  void aRecorderThatFellBehindIsMarkedAbsentFromWhenItLastHadAll() throws IOException {
+    try (Recorder hq = start("hq")) {
+      nowMs = 19_000;
+      hq.on(plain(1, "sent at 4 s", true));
+      hq.onAlive(5000);
+      hq.on(plain(2, "sent at 6 s", true));
+      hq.on(new Event.Left("ops", Event.Left.SLOW, false));
+      nowMs = 20_000;
+      enter(hq, "hq");
+    }
+
+    assertThat(only("unrecorded", export("hq")))
+        .map(it -> List.of(seconds(it, "time"), seconds(it, "until")))
+        .containsExactly(List.of(5L, 20L));
   }
 
   @Test
