@@ -48,12 +48,15 @@ final class CollectorPolicy {
     oldLiveBytes = oldLive.rawValue();
   }
 
-  /** A message is held until it is stable, which may take a few collections. It must die young. */
+  /**
+   * A message is held for a second or so, and must die young. What lives longer is copied in every
+   * pause until it is old, so that age is as low as this allows.
+   */
   @Substitute
   private void computeSurvivorSpaceSizeAndThreshold(boolean overflowed, UnsignedWord limit) {
     Sizes sizes = (Sizes) (Object) this;
-    sizes.survivorSize = UnsignedUtils.min(WordFactory.unsigned(6 << 20), limit);
-    sizes.tenuringThreshold = 4;
+    sizes.survivorSize = UnsignedUtils.min(WordFactory.unsigned(4 << 20), limit);
+    sizes.tenuringThreshold = latestMinorMutatorIntervalNanos < 1_000_000_000 ? 3 : 2;
   }
 
   /** A flood allocates over 100 MB a second, which is a byte in 10 ns, for a second on end. */
@@ -82,7 +85,7 @@ final class Allowance {
   }
 
   static long newBytes(Average pause) {
-    return Math.min(Math.max(4, millis(pause)), 24) << 20;
+    return Math.min(Math.max(4, millis(pause)), 12) << 20;
   }
 
   private static long millis(Average pause) {
