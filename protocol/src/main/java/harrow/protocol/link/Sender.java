@@ -8,7 +8,6 @@ import harrow.protocol.api.Counter;
 import harrow.protocol.api.Protocol;
 import harrow.protocol.congestion.Budget;
 import harrow.protocol.congestion.UplinkController;
-import harrow.protocol.path.PathEstimator;
 import harrow.protocol.session.Session;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Level;
@@ -35,9 +34,6 @@ final class Sender {
   /** RFC 9002's limit on a burst. */
   private static final int MIN_BURST_BYTES = 10 * Protocol.MAX_DATAGRAM_BYTES;
 
-  /** A repair would take longer even on a short way, and a busy stream never pauses for so long. */
-  private static final long PRESSED_COPY_US = 4 * TICK_US;
-
   private static final byte[] PADDING = new byte[Protocol.MAX_DATAGRAM_BYTES];
 
   private final Station station;
@@ -45,6 +41,7 @@ final class Sender {
   private final Uplink uplink;
   private final Path path;
   private final Watch watch;
+  private final Redundancy redundancy;
   private final Writer out;
   private final List<Outbound.Sent> packed = new ArrayList<>(4);
 
@@ -69,6 +66,7 @@ final class Sender {
     this.path = path;
     this.watch = watch;
     agenda = station.agenda;
+    redundancy = new Redundancy(agenda, uplink, path);
     out = scratch;
   }
 
@@ -113,9 +111,7 @@ final class Sender {
         && !deferred
         && !stream.messagesOut.isReady(path.messageWindow())
         && stream.unreliable.isEmpty()) {
-      return hasCopies(stream) && agenda.due(packetUs + copyDelayUs(stream.copies.element()))
-          ? Need.COPIES
-          : Need.NOTHING;
+      return redundancy.needsPacket(stream, packetUs) ? Need.COPIES : Need.NOTHING;
     }
     if (burstBytes >= MIN_BURST_BYTES && burstBytes >= burstLimit() && !agenda.due(burstEndUs)) {
       return Need.NOTHING;
@@ -192,37 +188,6 @@ final class Sender {
     }
   }
 
-  /** Whether one may go now. It drops those that have arrived, or that a repair would beat. */
-  private boolean hasCopies(Stream stream) {
-    long staleUs = agenda.nowUs() - path.estimator().smoothedRttUs();
-    while (!stream.copies.isEmpty()
-        && (!stream.copies.element().isOpen() || stream.copies.element().sentUs < staleUs)) {
-      stream.copies.remove();
-    }
-    if (!stream.copies.isEmpty() && !isAffordable(stream.copies.element())) {
-      agenda.wakeAt(agenda.nowUs() + uplink.budget.backlogUs());
-      return false;
-    }
-    return !stream.copies.isEmpty();
-  }
-
-  /**
-   * L4: how long after the last packet copies get one of their own. The spare room of a packet that
-   * is going anyway is free, so a node that is short of time waits longer for one.
-   */
-  private long copyDelayUs(Outbound.Sent copy) {
-    boolean hasTime = station.load.hasLeisure() && agenda.shortage() == Level.IDLE;
-    return hasTime || !copy.urgency.takesMessageLane() ? TICK_US : PRESSED_COPY_US;
-  }
-
-  /** Until the uplink has shown a limit, a short control frame is always worth its copy. */
-  private boolean isAffordable(Outbound.Sent sent) {
-    return uplink.budget.hasSpare()
-        || (!sent.urgency.takesMessageLane()
-            && sent.chunk.length() < Chunk.MAX_BYTES
-            && !uplink.budget.controller.isLimited());
-  }
-
   /** Sends one packet, with as many chunks as fit. */
   void sendChunks(Session session, Stream stream) {
     if (!sendPacket(session, stream)) {
@@ -234,14 +199,11 @@ final class Sender {
   /** Returns false if it held nothing but long receipts. */
   private boolean sendPacket(Session session, Stream stream) {
     boolean overdue = watch.isOverdue();
-    // Should the path have narrowed, these are the packets that must get through.
-    // A starved peer is late anyway, and small packets would make it later.
-    boolean careful = (overdue && !path.peerLevel().isStarved()) || stream.hasRepairs();
-    int limit =
-        careful ? Promised.LEAST_DATAGRAM_BYTES : Math.min(path.mtu.bytes(), suitableBytes());
+    boolean careful = isCareful(stream);
+    int limit = packetBytes(careful);
     releaseNotes(stream);
     // A prompt receipt is cheaper than the repeat that would follow without it.
-    begin(stream, overdue || (urgentUs > chunksUs && hasSlowReceipts()), false, false);
+    begin(stream, overdue || (urgentUs > chunksUs && redundancy.hasSlowReceipts()), false, false);
     int headerBytes = out.size();
     fill(stream, stream.expressOut, limit);
     fill(stream, stream.controlOut, limit);
@@ -253,11 +215,7 @@ final class Sender {
     fillWithDeferred(stream, limit);
     fill(stream, stream.messagesOut, limit);
     emptiedUs = stream.messagesOut.queuedBytes() == 0 ? agenda.nowUs() : emptiedUs;
-    while (hasCopies(stream)
-        && stream.copies.element().sentUs < agenda.nowUs()
-        && stream.copies.element().chunk.length() <= room(limit)) {
-      pack(stream, stream.copies.remove());
-    }
+    fillWithCopies(stream, limit);
     boolean crowdedOut = out.size() == headerBytes && headerBytes > Header.MAX_BARE_BYTES;
     finish(session);
     if (!careful && limit < suitableBytes() && stream.queuedBytes() + stream.deferred.bytes() > 0) {
@@ -265,6 +223,18 @@ final class Sender {
       probeSize(session, stream);
     }
     return !crowdedOut;
+  }
+
+  /**
+   * Should the path have narrowed, these are the packets that must get through. A starved peer is
+   * late anyway, and small packets would make it later.
+   */
+  private boolean isCareful(Stream stream) {
+    return (watch.isOverdue() && !path.peerLevel().isStarved()) || stream.hasRepairs();
+  }
+
+  private int packetBytes(boolean careful) {
+    return careful ? Promised.LEAST_DATAGRAM_BYTES : Math.min(path.mtu.bytes(), suitableBytes());
   }
 
   private int suitableBytes() {
@@ -300,64 +270,22 @@ final class Sender {
       if (sent.urgency.takesMessageLane() && paced) {
         path.slowStart.spend(agenda.nowUs(), sent.chunk.length(), path.peerShownRate());
       }
-      if (deservesRepeats(stream, sent)) {
-        // The lane is in order, so whatever is lost ahead of it holds it up too.
-        lane.forEachOpen(open -> stream.repeats.add(open, agenda.nowUs()));
-      } else if (isShortAndUrgent(stream, sent) && hasSlowReceipts()) {
-        long dueUs = agenda.nowUs() + path.estimator().longRttUs() + 2 * PathEstimator.JITTER_US;
-        lane.forEachOpen(open -> stream.repeats.addOnce(open, dueUs));
-      } else if (deservesCopy(sent)) {
-        if (sent.urgency.takesMessageLane()) {
-          stream.copies.addLast(sent);
-        } else {
-          stream.copies.addFirst(sent);
-        }
-      }
+      redundancy.onSent(stream, lane, sent);
     }
   }
 
-  /** Unless this uplink is narrow too, when a repeat would mostly chase a frame that is queued. */
-  private boolean hasSlowReceipts() {
-    return path.gapUs() > Promised.FADE_US / 4 && !uplink.budget.isNarrow();
-  }
-
-  private static boolean isShortAndUrgent(Stream stream, Outbound.Sent sent) {
-    return sent.urgency == Urgency.URGENT
-        && stream.controlOut.inFlightBytes() + stream.controlOut.queuedBytes() <= Repeats.MAX_BYTES;
-  }
-
-  private boolean deservesRepeats(Stream stream, Outbound.Sent sent) {
-    return isShortAndUrgent(stream, sent)
-        && path.estimator().minRttUs() > Repeats.LONG_RTT_US
-        && uplink.isLossy(agenda.nowUs());
-  }
-
-  /** L4: a second copy costs less than the round trip that it saves, if the budget has room. */
-  private boolean deservesCopy(Outbound.Sent sent) {
-    if (!path.isFar()
-        || sent.urgency == Urgency.ROUTINE
-        || sent.urgency == Urgency.BULK
-        || !uplink.isLossy(agenda.nowUs())) {
-      return false;
+  private void fillWithCopies(Stream stream, int limit) {
+    while (redundancy.takeCopy(stream, room(limit)) instanceof Outbound.Sent copy) {
+      pack(stream, copy);
     }
-    if (agenda.level().max(path.peerLevel()).isStarved()) {
-      return false;
-    }
-    boolean uncongested = path.gapUs() <= Watch.ACK_DELAY_US && path.window.isCalm(agenda.nowUs());
-    return uncongested
-        && (!sent.urgency.takesMessageLane() || (uplink.budget.hasSpare() && peerHasSpare()));
   }
 
-  /** Our own budget speaks for the peer's site too, unless that is the thinner. */
-  private boolean peerHasSpare() {
-    return 2 * path.peerShownRate() >= uplink.budget.knownRate()
-        || path.slowStart.hasSpare(agenda.nowUs());
-  }
-
+  /** It is also the beat (L6). Copies ride in it, or frequent ones would put them off for ever. */
   void sendAcknowledgement(@Nullable Session session, Stream stream) {
     acknowledgeAtUs = session == null ? NEVER : acknowledgeAtUs;
     if (session != null) {
-      begin(stream, false, false, true);
+      begin(stream, false, false, !redundancy.hasCopy(stream));
+      fillWithCopies(stream, packetBytes(isCareful(stream)));
       finish(session);
     }
   }

@@ -2,8 +2,6 @@ package harrow.protocol.ordering;
 
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Level;
-import harrow.protocol.station.Load;
-import harrow.protocol.station.Occupancy;
 import harrow.protocol.station.Station;
 
 /**
@@ -21,13 +19,11 @@ final class Rounds {
   private static final int FULL_WEIGHT = Envelopes.PIECE_BYTES;
 
   private final Agenda agenda;
-  private final Load load;
   private final Backpressure backpressure;
   private long endedUs = Agenda.LONG_AGO;
 
   Rounds(Station station, Backpressure backpressure) {
     agenda = station.agenda;
-    load = station.load;
     this.backpressure = backpressure;
   }
 
@@ -45,14 +41,7 @@ final class Rounds {
     return weight > 0
         && weight < FULL_WEIGHT
         && !sequencer.hasUrgent()
-        && isTimeDear()
+        && (agenda.isTimeDear() || backpressure.hasPressedChild())
         && !agenda.due(endedUs + Math.min(spanUs, LONGEST_US));
-  }
-
-  /** Forwarders hardly rest even then, so the levels alone would seldom show it. */
-  private boolean isTimeDear() {
-    return load.machinePercent() > Occupancy.AT_EASE
-        || agenda.level() != Level.IDLE
-        || backpressure.hasPressedChild();
   }
 }

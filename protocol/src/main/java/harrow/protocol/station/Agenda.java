@@ -110,6 +110,11 @@ public final class Agenda {
     return clock.isShort() ? clock.level() : Level.IDLE;
   }
 
+  /** Whether a packet or a frame that is saved is worth a short wait. */
+  public boolean isTimeDear() {
+    return load.machinePercent() > Occupancy.AT_EASE || level() != Level.IDLE;
+  }
+
   /**
    * A group is being polled. Its tree has that longest round trip, and so many members below, of
    * which so many are children.
