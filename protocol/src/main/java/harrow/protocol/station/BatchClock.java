@@ -36,10 +36,13 @@ final class BatchClock {
   private static final long USUAL_US = TICK_US + Level.LOW.cycleUs();
 
   /** Up to here a machine has time to spend on shorter waits. It has none once it is not roomy. */
-  private static final double EASY_MACHINE = 0.5;
+  private static final double EASY_MACHINE = 0.6;
 
-  /** Beyond this, a machine has too little left to catch up after a fault. */
-  private static final double ROOMY_MACHINE = 0.65;
+  /**
+   * Beyond this, a machine has too little left to catch up after a fault. It must lie above what
+   * forwarders' machines settle at (T13), or nearly every group would wait for one that rests long.
+   */
+  private static final double ROOMY_MACHINE = 0.75;
 
   /** A node is short of time by its own measure beyond this overhead for one member, or in all. */
   private static final double EASY_SHARE = 0.1;

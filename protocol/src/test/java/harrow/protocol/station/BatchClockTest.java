@@ -49,10 +49,11 @@ class BatchClockTest {
     assertThat(agenda.shortage()).isEqualTo(Level.IDLE);
   }
 
-  @Test
-  void aSlowLeafRestsNoLongerThanItsPeersWhileItsMachineHasTimeToSpare() {
+  @ParameterizedTest
+  @ValueSource(doubles = {0.45, 0.6})
+  void aSlowLeafRestsNoLongerThanItsPeersWhileItsMachineHasTimeToSpare(double busy) {
     workUs = 1500;
-    machineIsBusy(0.45);
+    machineIsBusy(busy);
     pollsIn(15 * SECOND, 0);
     assertThat(pollsIn(SECOND, 0)).isEqualTo(50);
     assertThat(agenda.shortage()).isEqualTo(Level.IDLE);
@@ -67,7 +68,7 @@ class BatchClockTest {
     pollsIn(15 * SECOND, 0);
     assertThat(pollsIn(SECOND, 0)).isGreaterThan(150);
 
-    machineIsBusy(0.65);
+    machineIsBusy(0.75);
     pollsIn(15 * SECOND, 0);
     assertThat(pollsIn(SECOND, 0)).isLessThan(60);
   }
