@@ -44,6 +44,17 @@ class CandidacyTest {
     assertOneMoreViewBy(root);
   }
 
+  /** A talking group keeps its root anyway, so only a silent one shows what starvation decides. */
+  @Test
+  void norASilentOneIfItIsStarved() {
+    joiner.starve(2 * SECOND);
+    camp.network.run(SECOND / 2);
+    joiner.join();
+    camp.network.run(10 * SECOND);
+
+    assertOneMoreViewBy(root);
+  }
+
   @Test
   void andThenNotAtALaterFaultEither() {
     joinStarved();
