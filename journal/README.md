@@ -842,3 +842,4 @@ Their pages were written while they were open.
 - [B1580](bugs/B1580-a-log-overwritten-during-a-save.md): a log that was overwritten during a large save spoiled the store
 - [B1260](bugs/B1260-authority-opens-every-store.md): the authority's key opened the store of a key that never left its device
 - [B1262](bugs/B1262-relay-revoked-with-a-device.md): a revocation did not cross a relay that was revoked with it
+- [B2100](bugs/B2100-kept-for-a-replaced-device.md): a message was kept for a name's last device

@@ -61,6 +61,12 @@ public final class Belongings {
     from.registrations().stream()
         .filter(Registration::isJoin)
         .forEach(each -> generations.put(each.device(), each.credential().generation()));
+    // A name's next device is seen before its registration comes, and the last may be revoked by
+    // then.
+    from.sightings().stream()
+        .filter(each -> each.isJoin() && station.credentials.find(each.credential()) != null)
+        .map(Sighting::credential)
+        .forEach(seen -> generations.merge(seen.device(), seen.generation(), Math::max));
     generations.keySet().removeIf(device -> !from.belongs(device));
     registrar
         .otherVersions

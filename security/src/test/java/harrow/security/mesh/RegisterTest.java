@@ -185,6 +185,23 @@ class RegisterTest {
     assertAllMiss(lost.name());
   }
 
+  /** B2100. What is kept for the last one is given to nobody, once that one is revoked. */
+  @Test
+  void aNamesNextDeviceIsKeptForBeforeItsRegistrationComes() {
+    settle();
+    String name = loseOne().name();
+    hosts.forEach(RegisterTest::dropRegistrations);
+    var next = mesh.enrol(name, GROUP);
+    Host replacement = mesh.start(next, "far");
+    dropRegistrations(replacement);
+    hosts.add(replacement.join(GROUP));
+    settle();
+
+    assertThat(hosts)
+        .map(host -> host.engine().bulk().belonging(GROUP).generations().get(name))
+        .containsOnly(next.credential().generation());
+  }
+
   @Test
   void aRevocationEndsBelonging() {
     hosts.getFirst().revoke(mesh.ca.revoke(loseOne().name()).encode());
