@@ -19,7 +19,6 @@ class SlowCoresTest {
   }
 
   @Test
-  @OpenBug(id = "B849", failsWith = "wait p99")
   void aBusyGroupOf300KeepsUpThroughASplit() {
     assertWaitsAreUnder(5_000, Trials.run("hot-300", 1, 0));
   }
