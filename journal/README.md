@@ -94,6 +94,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [Early calls](early-calls.md)
 - [Losses first](losses-first.md)
 - [Late splits in `storm-4000`](late-splits.md)
+- [Closing a view's receipts](closing-a-view.md)
 - [Dated ways, and who is left out](dated-ways.md)
 - [One silent link speaks for a site, and what a storm is made of](lookout.md)
 - [Cuts through sites, at 600 ms](cuts-through-sites.md)

@@ -43,3 +43,19 @@ The calm wait p99 is about 1 s at these prices. Seed 28 alone would have hidden 
 
 **What is left.** After the merge a group's receipts still take about 2 s, while the new members install, make keys and move to their places. Sending a joiner the roster ahead of the merge would let it do that while nobody waits for it.
 A joiner also greets over 200 times, mostly peers that are not in the group, which is under 5% of its work.
+
+## Pair keys after all
+
+At 4,000 nodes a restarted node needs about 1,500 pair keys, and not the 150 of our scenario. Its logs showed single entries waiting up to 2.9 s for their tags, until 13 s after the restart.
+A starved node had 16 checks a poll for signatures, pair keys and registrations together. Each group's register took at least one in every turn, whatever the trickle allowed, and each of those had its whole table rebuilt for the disk.
+
+Now each kind of work has its own quota, and a starved node makes 64 pair keys in a poll, which no longer delays signatures. On a machine that is over half busy, the registrations of members that are present are checked 25 at a time, once a second.
+
+To get as many keys on the simulator, a throw-away build kept them by group. The scenario was `site-restart` with exchanges at 250 µs, checks at 200 and a fifth of each core taken. These changes were not run apart.
+
+| seeds 1 and 2 | before | after |
+| --- | --- | --- |
+| longest wait for a tag, s | 3.4, 9.7 | under 0.3, 0.8 |
+| wait p99, s | 4.8, 10.4 | 4.0, 5.1 |
+
+What remains there is machines that are full. The simulator does not price the table's rebuilding.
