@@ -79,6 +79,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [One admission limit, and roots by a measured uplink](one-limit.md)
 - [Slow members, and windows that outlast them](slow-members.md)
 - [Backlogs that fed themselves](backlogs.md)
+- [Spreading a backlog](spreading-a-backlog.md)
 - [A token bucket, and repairs that passed for a queue](token-buckets.md)
 - [Ten failures of the survey](survey-failures.md)
 - [Busy parents: move the edges, and not the copies](busy-parents.md)
