@@ -18,12 +18,12 @@ The machines had room on average, and one had none. We sorted each valley's grou
 A second run logged every verdict, call and collection. It showed these steps at such a node.
 
 1. **Its collections paused it** for up to a second, and it then rode out four times its own pause on every link (L9). So did its peers. That was 23% of the cut's verdicts, whose median was 0.6 to 0.7 s later than the others'.
-2. **Every group searched at once.** The busier nodes made 77,000 dials in 5 s, and their own limit refused 34,000 more. In those seconds 165 nodes took their whole site for broken, which widens each search to 128 members.
+2. **Every group searched at once.** The busier nodes made 77,000 dials in 5 s, and their own limit refused 34,000 more. In 165 of their seconds they took their whole site for broken, which widens each search to 128 members.
 3. **As the new root it stood aside** (T13), which costs a second view. That was 18 of the cut's 35 retries. Most of the others that we read had answered as standing aside in an early call that was never used, long before, and kept to that.
 
 **The needless views had another cause.** All four false verdicts of the second run's calm periods were on a node in a full collection of 0.7 to 1.0 s. One of them had said that it was idle, so no patience that follows a peer's load would have saved it.
 
-**Wrong guesses.** Searches seldom waited long: the whole run logged 55 that lasted over a second. Own-site dials were refused once during the cut. No uplink was taken to be limited.
+**Wrong guesses.** Searches seldom waited long: the whole run logged 55 that lasted over a second. Own-site dials were refused once during the cut. No busy dialler took its uplink to be limited.
 
 ## What each change gave
 
@@ -33,7 +33,7 @@ One simulated machine in twelve was made seven or nine times slower once the gro
 | --- | --- | --- |
 | A root keeps its place in a view that loses several members | retries 15, 9, 5 and 0 became 1, 2, 1 and 0 | `StarvedHeadTest`: one view in place of two |
 | No stall is allowed for once the uplink has evidently failed | the starved head's tolerance fell from 1.0 s to 0.5 | `WatchTest` |
-| A node's searches share their depth: 8 far members each in place of 24 | handshakes fell by 6 to 16% | `SweepTest` |
+| A node's searches share their depth: 8 far members each in place of 24 | handshakes fell by 5 to 16% | `SweepTest` |
 | A near peer is not silent while its answer waits for a poll | not measured | `SweepTest` |
 | A failed uplink's quiet links are given up with its busy ones | at most 240 ms, on a third of a cut-off site's links; not measured at scale | `WatchTest` |
 | A member answers an early call as it is listed | one view in place of two | `FlapsTest` |
