@@ -144,6 +144,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [What a delivery costs](delivery-cost.md)
 - [Doing less for each message](message-path.md)
 - [What a node spends outside the protocol](node-runtime.md)
+- [The collector's pauses](collector-pauses.md)
 - [What a calm wait is made of](calm-wait.md)
 - [The quarter storm, on machines](quarter-runs.md)
 - [Where the time goes in `storm-4000`](where-time-goes.md)

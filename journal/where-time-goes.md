@@ -86,3 +86,20 @@ After this run a starved node's quota of checks went back from a half to an eigh
 
 **The question.** Why does a busy valley retry its views, and what holds a busy group back on machines that have room? The quarter, run with extra log lines for every verdict, call and slow search, showed neither.
 So the whole network runs with those lines, and with each machine's packets counted.
+
+It used the second run's seed, on other machines. Apart from those lines and that quota, only the lab had changed: it took 8 points of a core where it had taken 12.
+The wait's p99 was 2,462 ms and its median 531. No message was missed, 13 deadlines were broken and 22 views were needless. **That gain is the lab's or the machines', and not Harrow's.**
+
+| finding | what came of it |
+| --- | --- |
+| Every needless view followed a full collection of 0.7 to 1.0 s at one node. | [The collector's pauses](collector-pauses.md) |
+| A valley's late split had a member on a full machine, and a head that stood aside cost it a second view. | [Late splits](late-splits.md) |
+| Backlogs stood behind slow machines, and behind a cap on what a busy node put on a long link. | [Spreading a backlog](spreading-a-backlog.md) |
+| A quarter of the waits over 2 s were for the next view's receipts, though the old view's would have come sooner. | [Closing a view](closing-a-view.md) |
+| The first seconds of traffic, and a site's restart, were spent on pair keys and registrations. | [A site restarts](a-site-restarts.md) |
+| No uplink was ever taken to be limited, and repairing losses was a small part of a wait. | Two guesses were wrong. |
+
+## The last runs
+
+**The questions.** With those changes, on the package that users get: does the quarter hold its bars under a fresh seed? Does `region-fifth` keep its promises, with ten nodes to a core and a group of 2,000? And if the quarter holds, does the whole storm?
+The simulator has no collector, tunnels or withheld time, and one large machine cannot carry these loads.
