@@ -35,11 +35,16 @@ One simulated machine in twelve was made seven or nine times slower once the gro
 | No stall is allowed for once the uplink has evidently failed | the starved head's tolerance fell from 1.0 s to 0.5 | `WatchTest` |
 | A node's searches share their depth: 8 far members each in place of 24 | handshakes fell by 5 to 16% | `SweepTest` |
 | A near peer is not silent while its answer waits for a poll | not measured | `SweepTest` |
-| A failed uplink's quiet links are given up with its busy ones | at most 240 ms, on a third of a cut-off site's links; not measured at scale | `WatchTest` |
+| A failed uplink's quiet links are given up with its busy ones | little: with no slow machine, all changes together took 5 and 14 ms off the median split, and nothing off the slowest. A quiet link still needs its own probes | `WatchTest` |
 | A member answers an early call as it is listed | one view in place of two | `FlapsTest` |
 | A member does not rise over a nominated root after the view | the needless view of survey networks 9161 and 9174 | `regressions/late-nominee` |
 
 **The slowest simulated split did not improve:** 5.96, 3.16, 2.91 and 1.94 s became 5.77, 3.42, 3.63 and 2.00. That model tells a node only its own processor time as its lateness, and not its wait behind three others. So it evicts the slow node in any case, and overstates its round trips.
+
+**Ten small survey networks** kept every promise with and without the changes. Their wait p99 stayed within 4%, but for one whose heal took a second longer, and its p99 3.2 s in place of 2.3. That was not traced.
+
+**Three real runs of the quarter storm** had the first four changes, among many others. They kept every deadline, with 0, 1 and 0 retries after the cut. The quarter has no valley as busy, so they do not show that the whole network would.
+In one of them a paused machine's members were left out of three views, for 1.0 to 1.7 s.
 
 ## Not built
 
