@@ -47,6 +47,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [One key for a store](one-key-for-a-store.md)
 - [Damage costs only the damaged record](damage-costs-one-record.md)
 - [Feeds are paged out](paged-feeds.md)
+- [A node in 1,000 groups, and kept sends a second](many-groups.md)
 
 ### Keys and trust
 
@@ -847,3 +848,4 @@ Their pages were written while they were open.
 - [B1260](bugs/B1260-authority-opens-every-store.md): the authority's key opened the store of a key that never left its device
 - [B1262](bugs/B1262-relay-revoked-with-a-device.md): a revocation did not cross a relay that was revoked with it
 - [B2100](bugs/B2100-kept-for-a-replaced-device.md): a message was kept for a name's last device
+- [B2101](bugs/B2101-a-hung-disk-and-its-detours.md): a node whose disk hung filled its heap

@@ -44,3 +44,8 @@ Networks 731500005 and 731500024 held in one run each. The second had been late 
 
 `urgent-under-flood` had come to fail about half of its draws. Its 2 Mbit/s count as ample, so senders were told of no limit, and three of them overflowed the root's way in for nearly 3 s.
 Beside urgent messages they are now always told the limit. The urgent wait p99 fell from 2.9–3.2 s to 0.9–1.2 s.
+
+## One bucket
+
+`session.Debt` has the arithmetic that `TokenBucket`, `Share`, `DialAllowance`, `Forwarder` and `GroupQueues` each had a copy of. `Limit`, `Sender`, `SlowStart`, `Scavenger` and `Effort` still keep such a time of their own, in a line or two each.
+Two libraries were weighed and left. Bouncy Castle's certificate builder needs two more jars and the half of its first that the package leaves out, to save fifteen lines. Commons Statistics would have to be shipped, since `lab/scripts/draws` compiles against the shipped jar alone.

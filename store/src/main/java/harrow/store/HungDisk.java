@@ -1,5 +1,6 @@
 package harrow.store;
 
+import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.station.Agenda.SECOND;
 
@@ -23,11 +24,20 @@ public final class HungDisk {
   /** A neighbour believes it for this long, or until the store itself speaks again. */
   static final long LEASE_US = 3 * REPEAT_US;
 
+  /**
+   * A hung store cannot end its detours. The other end parts from one whenever it hears from it,
+   * and it is then made afresh. So within a view, each change of neighbours is answered later than
+   * the last, beginning with this.
+   */
+  private static final long FIRST_GAP_US = 50 * MS;
+
   private final String group;
   private final Replicas.Outputs outputs;
   private List<Neighbour> neighbours = List.of();
   private Bulk.View view = new Bulk.View(0, List.of());
   private long dueUs;
+  private long sentUs;
+  private long gapUs;
 
   public HungDisk(String group, Replicas.Outputs outputs) {
     this.group = group;
@@ -35,12 +45,16 @@ public final class HungDisk {
   }
 
   public void onView(Bulk.View latest) {
+    gapUs = latest.id() == view.id() ? gapUs : 0;
     view = latest;
   }
 
   public void onNeighbours(List<Neighbour> latest) {
     neighbours = latest;
-    dueUs = 0;
+    if (sentUs + gapUs < dueUs) {
+      dueUs = sentUs + gapUs;
+      gapUs = Math.clamp(2 * gapUs, FIRST_GAP_US, REPEAT_US);
+    }
   }
 
   /** Answers the piece if it asks this device for its listing. It takes any bytes at all. */
@@ -74,9 +88,11 @@ public final class HungDisk {
   public long advance(long nowUs, boolean hangs) {
     if (!hangs || neighbours.isEmpty()) {
       dueUs = 0;
+      gapUs = 0;
       return NEVER;
     }
     if (nowUs >= dueUs) {
+      sentUs = nowUs;
       dueUs = nowUs + REPEAT_US;
       List<Neighbour> hubs =
           neighbours.stream()
