@@ -59,3 +59,6 @@ To get as many keys on the simulator, a throw-away build kept them by group. The
 | wait p99, s | 4.8, 10.4 | 4.0, 5.1 |
 
 What remains there is machines that are full. The simulator does not price the table's rebuilding.
+
+**On machines this alone did not mend the restart.** In [three runs of the quarter](collector-pauses.md) tags still waited up to 2.4 s on the slowest machines, whose nodes were overrun, and used twice their calm processor time for 8 s.
+The restart's slow waits fell only in the run that also had a change to the clock and [closed its views](closing-a-view.md). No cold node has been profiled on a machine.

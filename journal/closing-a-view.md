@@ -36,6 +36,11 @@ Nothing becomes *stable* by a total of the movers alone. A member whose flush fa
 
 The p99 of seed 3 is that of the sends made again after its root crashes, which this does not touch. The price is one more acknowledgement and total on each edge for each view. Views without slack pay nothing.
 
+On 260 machines, two runs of `storm-quarter` without it had about 3,800 and 2,600 such sends from its run of crashes on, and one with it had 180. That build had [other changes](collector-pauses.md) too.
+
+Of 15 networks of the survey, none broke a promise or left a member out, before or after that day's changes to the protocol. The p99 rose by over 10% on four, by up to 60%, and fell by over 10% on three, by up to 35%.
+On the one that rose most, the rule below gave the groups other roots. That made its p99 16% worse under one seed, and 14% better under another.
+
 ## A joiner that takes the root
 
 120 joins at once took 5 s on machines that were 40% idle. We had guessed at a timer. The simulator showed the same once the group had [45 small sites](results/mass-join.toml): some joiner's site ranked better than the root's, and it took over.
