@@ -51,6 +51,7 @@ The simulated networks have 176 nodes in 28 sites, or 216 in seven, with stalls,
 | after, with the copies' change | 401, 729 | 265 | 64 |
 
 Riding saves no packets. It is kept because each bare packet put a copy off by its whole delay, so frequent beats could keep it from ever leaving.
+At first every copy rode, and on a thin link a send then waited too long behind another group's bulk (`SharedLinkTest`, which passed 40 draws without riding). Now only those ride that wait for company, on an uplink with no limit.
 
 **Real machines gained far less from the clock, and paid more.** `storm-quarter` ran once with a bolder law, which stretched from 80%, switched on and off every 10 s.
 

@@ -47,21 +47,30 @@ final class Redundancy {
    * room of one that is going anyway is free, so messages wait longer for that while time is dear.
    */
   boolean needsPacket(Stream stream, long lastPacketUs) {
-    if (!(firstCopy(stream) instanceof Outbound.Sent copy)) {
-      return false;
-    }
-    boolean patient = copy.urgency.takesMessageLane() && agenda.isTimeDear();
-    return agenda.due(lastPacketUs + (patient ? PRESSED_COPY_US : TICK_US));
+    return firstCopy(stream) instanceof Outbound.Sent copy
+        && agenda.due(lastPacketUs + (isPatient(copy) ? PRESSED_COPY_US : TICK_US));
   }
 
-  /** Whether a copy may ride in a packet that leaves now. None leaves with its original. */
-  boolean hasCopy(Stream stream) {
-    return firstCopy(stream) instanceof Outbound.Sent copy && copy.sentUs < agenda.nowUs();
+  /**
+   * Whether copies ride in an acknowledgement or a beat. Those go whatever the budget says, so only
+   * the copies do that they would otherwise put off for ever, and only on an uplink with no limit.
+   */
+  boolean joinsBarePacket(Stream stream) {
+    return !stream.copies.isEmpty()
+        && isPatient(stream.copies.element())
+        && !uplink.budget.controller.isLimited()
+        && firstCopy(stream) != null;
   }
 
-  /** Takes such a copy, if it fits. */
+  private boolean isPatient(Outbound.Sent copy) {
+    return copy.urgency.takesMessageLane() && agenda.isTimeDear();
+  }
+
+  /** Takes a copy for the packet that is being made, if one fits. None leaves with its original. */
   Outbound.@Nullable Sent takeCopy(Stream stream, int roomBytes) {
-    return hasCopy(stream) && stream.copies.element().chunk.length() <= roomBytes
+    return firstCopy(stream) instanceof Outbound.Sent copy
+            && copy.sentUs < agenda.nowUs()
+            && copy.chunk.length() <= roomBytes
         ? stream.copies.remove()
         : null;
   }

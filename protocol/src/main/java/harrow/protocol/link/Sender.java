@@ -280,12 +280,15 @@ final class Sender {
     }
   }
 
-  /** It is also the beat (L6). Copies ride in it, or frequent ones would put them off for ever. */
+  /** It is also the beat (L6). */
   void sendAcknowledgement(@Nullable Session session, Stream stream) {
     acknowledgeAtUs = session == null ? NEVER : acknowledgeAtUs;
     if (session != null) {
-      begin(stream, false, false, !redundancy.hasCopy(stream));
-      fillWithCopies(stream, packetBytes(isCareful(stream)));
+      boolean withCopies = redundancy.joinsBarePacket(stream);
+      begin(stream, false, false, !withCopies);
+      if (withCopies) {
+        fillWithCopies(stream, packetBytes(isCareful(stream)));
+      }
       finish(session);
     }
   }
