@@ -37,4 +37,6 @@ The judges had accepted a conflict without a restart, `may_have_belonged` for an
 - In 731 the only copy of a keyed message is damaged, so the next cannot name what that one had replaced. Its author has had the old one and does not fetch it again, so the conflict stays until the next with that key.
 - In 327 the author is a visitor, which is not given its own lost message. The conflict stays too.
 
+The same seeds gave the same six once the store had its own module, and three more. In 586 a newcomer reboots, which is B994 again. 747 was [B2100](bugs/B2100-kept-for-a-replaced-device.md), and 780 was [B2101](bugs/B2101-a-hung-disk-and-its-detours.md).
+
 A first try asked that no node hold a replaced message unmarked. Visitors do (807, 978), if they were away for the replacement, since they are owed nothing.

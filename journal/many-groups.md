@@ -15,7 +15,7 @@ Profiles of `lab/scripts/many-groups` found four kinds of work that grew with th
 | Any answer from the store gave every group a turn | 36% of the loop's, after the first two | Rounds are 1 ms apart for each 64 groups. |
 | Each join reviewed every group's clients | too small to see | It reviews its own. |
 
-On the JVM, the first two and the last took catching up from 19 s to 4.6, in one profiled run each. On the native program all four took it from 8.7 and 15.4 s to 5.6. The host's speed varied twofold between runs, so they were not timed apart.
+On the JVM, the first two and the last took catching up from 19 s to 4.6, in one profiled run each. On the native program all four took it from 8.7 and 15.4 s to 5.6. With the collector's new policy too it took 4.3 s, which is still 18 times as long as in 100 groups. The host's speed varied twofold between runs, so they were not timed apart.
 
 **What it costs.** A group whose records are damaged fails the transaction that it shares, so up to 63 others report a failure and rest for 2 s. That happens once, since a failing group has transactions of its own. Requests already shared that fate.
 In 1,000 groups a change of the tree within a view reaches the store up to 1 s late, and a page reaches a client up to 15 ms late.
