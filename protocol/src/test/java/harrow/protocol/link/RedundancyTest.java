@@ -40,8 +40,14 @@ class RedundancyTest {
     assertThat(pair.ann.count(Counter.PACKETS_SENT) - before).isBetween(50L, 55L);
   }
 
+  /** Each of those would otherwise put it off by its whole delay. */
   @Test
-  void orWithAnAcknowledgement() {
+  void orWithABeat() {
+    pair.ann.sendAndAwait(++sent, 0);
+    pair.bob.sendAndAwait(sent, 0);
+    exchange(100);
+    assertThat(pair.ann.promisedUs()).isLessThan(GAP_US);
+
     pair.ann.loseLarge(1);
     pair.ann.sendMessage(++sent, BYTES);
     pair.network.run(ONE_WAY_US + 50 * MS);
