@@ -44,3 +44,7 @@ A transaction now ends after four times as long as the last commit. Batches fell
 | The sender signs only the last of each transaction, and each live copy carries a `Proof` | It is the way to the bar: a member can then check one signature for a run, and no message can be read in two ways. Not built. It adds 56 bytes to a message for runs of eight, and a row must be written before it is known to be the last. |
 | Check signatures on other threads | It saves no processor time, and delivery would have to wait for them. |
 | Fewer syncs | They took 15% of the sender's store thread, so there is little to gain. |
+
+## Puts
+
+Timing every way in showed that puts had become quadratic: 870 a second at 6,000 values, and 400 to 500 at 10,000, so that 50,000 never ended. SQLite had planned the search for a key's versions on the index of positions, and read the whole group for each put. The query now names its index, and `DiskTest` checks the plan.

@@ -40,7 +40,10 @@ final class SqliteGroup implements GroupStorage {
           + IN_RANGE
           + "ORDER BY position";
   private static final String IN_SLOT = "WHERE grp = ? AND position = ? AND rest = ?";
-  private static final String OF_KEY = "WHERE grp = ? AND rest = ? AND position >= 0";
+
+  /** Left to itself SQLite takes the index of positions, and so reads the whole group. */
+  static final String OF_KEY =
+      HELD + "INDEXED BY by_key WHERE grp = ? AND rest = ? AND position >= 0 ORDER BY position";
 
   /** A notice does not count as later than a record, since it may go before it has been read. */
   private static final String HAS_LATER =
@@ -109,7 +112,7 @@ final class SqliteGroup implements GroupStorage {
   @Override
   public List<Held> versions(Slot slot) {
     return isIndexedByKey()
-        ? database.list(HELD + OF_KEY, this::held, group, slot.rest())
+        ? database.list(OF_KEY, this::held, group, slot.rest())
         : database.list(HELD + IN_SLOT, this::held, group, slot.position(), slot.rest());
   }
 

@@ -40,6 +40,16 @@ class DiskTest {
   }
 
   @Test
+  void aPutReadsOnlyTheRecordsOfItsKey() {
+    var lone = camp.node("lone");
+    lone.put("k", "v");
+    assertThat(
+            lone.storage.database.<String>list(
+                "EXPLAIN QUERY PLAN " + SqliteGroup.OF_KEY, row -> row.getString(4), 1, 2))
+        .anyMatch(step -> step.endsWith("(grp=? AND rest=?)"));
+  }
+
+  @Test
   void aValueForWhichThereIsNoRoomIsAFailureUntilItHasBeenFetched() {
     Node roomy = camp.node("roomy");
     camp.limits = new Limits(20_000, 20_000);
