@@ -198,3 +198,34 @@ The aim is that all hold, and that the last two have a wait p99 of 8 s at most. 
 | `narrow-split` | 0 of 3 | 4 of 252 | 5.6, 6.2 | 0, 1 | 2.9 to 4.3 |
 | `thin-root` | 3 of 3 | 0 of 80 | 3.4, 8.9 | 0, 0 | 3.5 to 14.0 |
 | `flood-on-satellite` | 3 of 3 | 0 of 33 | 4.1, 4.5 | 0, 0 | 5.4 to 7.9 |
+
+## Six hundred nodes on one machine
+
+`relief-600` had not been run on real processes since the redesign of a message's path. These ran in turn at full load, as the native program, under seeds 8611 to 8613, on 32 virtual AMD EPYC cores. No run missed a message or made a needless view.
+
+| | `f077f998` | `66aedff7` | bar |
+| --- | --- | --- | --- |
+| deadlines broken | 16 / 0 / 0 | 0 / 0 / 0 | 0 |
+| wait p50, ms | 310 / 327 / 348 | 345 / 375 / 360 | |
+| wait p99, ms | 2,808 / 1,939 / 2,037 | 2,131 / 2,928 / 3,331 | 1,500 |
+| calm wait p99, ms | 1,558 / 1,667 / 1,758 | 2,002 / 2,486 / 2,264 | |
+| wait p50 in the first second, ms | 1,782 / 2,253 / 2,406 | 2,715 / 3,123 / 2,650 | |
+| slowest split, s | 6.3 / 2.7 / 3.4 | 3.1 / 4.8 / 4.2 | |
+| slowest heal, s | 3.7 / 2.8 / 3.2 | 2.9 / 3.7 / 7.4 | |
+| largest node, MB | 86 / 86 / 84 | 68 / 71 / 77 | |
+| machine busy, % | 76 / 76 / 78 | 78 / 79 / 79 | |
+| cores that the host withheld | 2.5 / 1.1 / 0.9 | 3.9 / 1.7 / 0.9 | |
+
+The later commit was slower in calm all three times. The suspect is `f02f8cad`, which kept the heap small; it was not timed by itself, and `82d0c357` replaced its policy. In both, the first four seconds of traffic are among the slowest.
+
+## One sender, before and after the collector's new policy
+
+These ran in turn on eight cores. The host was busy during the second pair.
+
+| thousands a second | `f077f998` | `35fbfa79` |
+| --- | --- | --- |
+| 256 bytes on the socket | 81 / 42 / 63 | 94 / 55 / 81 |
+| by `pub` and `sub` | 58 / 36 / 40 | 76 / 36 / 56 |
+| kept sends of 200 bytes | 3.6 / 2.6 / 2.9 | 4.4 / 2.8 / 3.4 |
+
+The same benchmark found that 50,000 puts no longer ended in two minutes. SQLite looked up a key's versions by the index of slots, so each put read every value of its group. No test had enough values to show it.
