@@ -31,3 +31,6 @@ No test changed. The changes were made on two cores, and were not timed one by o
 
 The real-process tests came to run twice, 6 minutes as the native program and then 10 on the JVM, with the machine mostly idle. The JVM's now start as soon as the small modules have ended, beside the rest of the native program's.
 They do not start sooner, and no more classes run at once, since a starved node fails its test. No test changed.
+
+**That saved under two minutes, and the aim of 25 was missed.** One run, on a machine that had other work, took 31: 16 for the simulations and builds, 4.5 until `node` and `web` had ended, and 10.5 on the JVM.
+We had guessed two minutes for the small modules. Both runtimes' tests passed. The next step is to start the JVM's without waiting for those two, which needs a build directory of their own.
