@@ -849,3 +849,4 @@ Their pages were written while they were open.
 - [B1262](bugs/B1262-relay-revoked-with-a-device.md): a revocation did not cross a relay that was revoked with it
 - [B2100](bugs/B2100-kept-for-a-replaced-device.md): a message was kept for a name's last device
 - [B2101](bugs/B2101-a-hung-disk-and-its-detours.md): a node whose disk hung filled its heap
+- [B2160](bugs/B2160-a-loss-outlives-its-roll-call.md): a child's loss outlived the roll call that it was lost in

@@ -82,6 +82,11 @@ final class Losses {
     }
   }
 
+  /** A child that was lost in an abandoned attempt, and is listed now, has answered elsewhere. */
+  void onDecided(RollCall attempt) {
+    lostOnceFolded.removeIf(link -> attempt.sizeBelow(link) == 0);
+  }
+
   /** A view that lists a member that is already lost must be replaced at once (V4). */
   void onInstalled(View view) {
     BitSet doomed = new BitSet();

@@ -312,6 +312,7 @@ final class Seat implements Surroundings {
     views.onDecided(movers, attempt.caller() instanceof Channel up ? tree.edge(up) : null);
     quarantine.onDecided(roster);
     attendance.onDecided(roster, attempt);
+    losses.onDecided(attempt);
     credentials.onDecided(roster, attempt::branchesByName);
     register.onDecided(
         next.id(),
