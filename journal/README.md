@@ -272,6 +272,7 @@ The reports of the large runs are in [results/](results).
 - [B1023](bugs/B1023-stamp-freezes-a-key.md): a stamp far ahead freezes a key
 - [B1024](bugs/B1024-unproved-names.md): a member can send under another's name
 - [B1290](bugs/B1290-a-guest-holds-a-roll-call.md): a guest holds roll calls up for eight seconds
+- [B2161](bugs/B2161-a-slow-crew-stays-two-sites.md): a crew on a slow local network can stay two sites
 
 ### Ended by receipts, the register or the store
 
