@@ -30,3 +30,21 @@ The nodes answer a full machine with longer batches, so a dearer packet shows as
 
 **The tail is two transients,** and mostly receipts. One is the first four seconds of load, in the seeds that move many children. The other is at 14 to 17 s in both of those seeds, with no event and no view.
 In seed 28 it begins as `Slack`'s hold-down ends in many groups at once, and early receipts go from 100 frames a second to 1,100. That this is the cause was not tested.
+
+## A fifth of the region, on machines
+
+**It failed.** [One run](../docs/reports/region-fifth.json) of `e1873755`, on 200 one-core machines under the fresh seed 8825, broke 83 deadlines and missed 199 messages. Eleven sends had no outcome at the end, and 21 views were needless.
+No key, order or outcome was wrong. The wait's median was 725 ms and its p99 15 s, against a bar of 2. Urgent alerts had a median of 4.0 s and a p99 of 49 s, against 5. The mean machine was 66% busy: the nodes 36 points, the network 19, the lab 6.
+
+| event | half of the machines had their last view, s | the last, s | wait p99, s |
+| --- | --- | --- | --- |
+| 33 camps are cut off | 6.8 | 8.1 | 5.5 |
+| they return | 5.4 | 9.5 | 7.3 |
+| a centre of 150 loses power | 3.4 | 5.0 | 5.0 |
+| it returns | 15.0 | not before the next faults | 52 |
+
+**The bottleneck is ten cold nodes on one core.** Of the restarted centre's machines that we looked at, two in three had almost no idle time for the next half minute, and the slowest hundredth of the waits is in their groups.
+Each such node must meet, check and make pair keys for an alert group of 2,000 beside its other groups. We did not profile which of those costs most.
+
+Even without that the bar is far off. A view of 2,000 took 4 to 8 s, and the waits after the camps' cut and return alone are five times the hundredth that may be long.
+So `region-10000` was not run.
