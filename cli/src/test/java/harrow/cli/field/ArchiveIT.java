@@ -56,6 +56,7 @@ class ArchiveIT {
       hq.shows("the node is away");
       field.ana.run("rm -r state/harrow/ana");
       field.ana.startNode();
+      field.ana.sees(3);
       field.cho.run("harrow pub ops --keep 1h --min-members 3 last");
       awaitIn("record-hq", "\"last\"");
       awaitIn("record-valley", "\"last\"");
