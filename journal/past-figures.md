@@ -217,6 +217,24 @@ The aim is that all hold, and that the last two have a wait p99 of 8 s at most. 
 | cores that the host withheld | 2.5 / 1.1 / 0.9 | 3.9 / 1.7 / 0.9 | |
 
 The later commit was slower in calm all three times. The suspect is `f02f8cad`, which kept the heap small; it was not timed by itself, and `82d0c357` replaced its policy. In both, the first four seconds of traffic are among the slowest.
+`8eb23ca6` then gave a p99 of 1,234 ms. That is one run, under another seed, on a machine whose host withheld nothing, so it does not say how much of the gain is the code's.
+
+## A relief network, before and after the work on 4,000 nodes
+
+`relief-300` ran in turn under seeds 8631 to 8633, on 32 virtual AMD EPYC cores. The host withheld 3.5 cores from the first run of `f077f998`, and nothing to speak of from the others. No run broke a promise, missed a message or made a needless view.
+In the two fair pairs the waits are the same. Only memory is clearly better.
+
+| | `f077f998` | `8eb23ca6` |
+| --- | --- | --- |
+| wait p50, ms | 240 / 222 / 226 | 222 / 225 / 224 |
+| wait p99, ms | 785 / 685 / 734 | 638 / 694 / 725 |
+| wait p99.9, ms | 1,538 / 1,372 / 1,444 | 1,308 / 1,375 / 1,458 |
+| calm wait p99, ms | 443 / 368 / 392 | 356 / 400 / 395 |
+| slowest split, ms | 1,728 / 1,468 / 1,491 | 1,438 / 1,450 / 1,449 |
+| slowest heal, ms | 1,300 / 994 / 1,048 | 987 / 993 / 1,016 |
+| cores for a node | 0.045 / 0.043 / 0.044 | 0.042 / 0.044 / 0.044 |
+| largest node, MB | 85 / 82 / 78 | 70 / 68 / 68 |
+| time to form, s | 8.9 / 7.9 / 6.9 | 7.7 / 6.1 / 6.5 |
 
 ## One sender, before and after the collector's new policy
 
