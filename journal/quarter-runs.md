@@ -62,6 +62,6 @@ A third of the slowest hundredth was in one group of 255, whose root was in a co
 Seventy-five machines were also asked whether ticks that coincide within a machine share the tunnel's wake-ups, since no run on one machine has a tunnel.
 In two pairs of calm runs they took the median from 376 to 348 ms and from 364 to 337, and the p99 from 918 to 655 and from 694 to 614. The machines were no less busy: 43 and 43% against 44 and 40.
 
-**The bars held** in [one run](../docs/reports/storm-quarter.json) of `a90f92ce`, under the fresh seed 7412: a wait p99 of 1,562 ms, and machines 45% busy. That build adds aligned ticks, roots at central sites and one merge for a site that restarts.
+**The bars held** in [one run](results/storm-4000/quarter-before-second.json) of `a90f92ce`, under the fresh seed 7412: a wait p99 of 1,562 ms, and machines 45% busy. That build adds aligned ticks, roots at central sites and one merge for a site that restarts.
 The slowest heal fell to 4.0 s. The seed has a tenth fewer deliveries than 6128, so the two runs differ by more than their code. One view left out a member that had been within reach; we did not trace it.
 Noticing a loss is now the largest part of the slowest hundredth, with 742 of its 1,900 ms.

@@ -49,7 +49,7 @@ A machine has finished a phase when it installs its last view. The shares are of
 
 **The question.** With the lab mended, roots out of the convoys and one copy for each machine, does the whole network come through its run of crashes? The quarter is run first, on the same build.
 
-**It came through,** in [one run](../docs/reports/storm-4000.json) of `a90f92ce` under the fresh seed 7513, on other machines. No message was missed, but 48 deadlines were broken and 56 views were needless.
+**It came through,** in [one run](results/storm-4000/second.json) of `a90f92ce` under the fresh seed 7513, on other machines. No message was missed, but 48 deadlines were broken and 56 views were needless.
 The lab's mending and Harrow's changes were not run apart, and no machine lost over 26% of its core this time. So it is not shown that Harrow would now recover from the first run's trouble.
 
 | a request, ms | took | limit | ordering | receipts | noticing | changing | merging |
@@ -87,7 +87,7 @@ After this run a starved node's quota of checks went back from a half to an eigh
 **The question.** Why does a busy valley retry its views, and what holds a busy group back on machines that have room? The quarter, run with extra log lines for every verdict, call and slow search, showed neither.
 So the whole network runs with those lines, and with each machine's packets counted.
 
-It used the second run's seed, on other machines. Apart from those lines and that quota, only the lab had changed: it took 8 points of a core where it had taken 12.
+[It](results/storm-4000/third.json) used the second run's seed, on other machines. Apart from those lines and that quota, only the lab had changed: it took 8 points of a core where it had taken 12.
 The wait's p99 was 2,462 ms and its median 531. No message was missed, 13 deadlines were broken and 22 views were needless. **That gain is the lab's or the machines', and not Harrow's.**
 
 | finding | what came of it |
@@ -103,3 +103,38 @@ The wait's p99 was 2,462 ms and its median 531. No message was missed, 13 deadli
 
 **The questions.** With those changes, on the package that users get: does the quarter hold its bars under a fresh seed? Does `region-fifth` keep its promises, with ten nodes to a core and a group of 2,000? And if the quarter holds, does the whole storm?
 The simulator has no collector, tunnels or withheld time, and one large machine cannot carry these loads.
+
+**The quarter held,** in [one run](../docs/reports/storm-quarter.json) of `e1873755` under seed 8824: a p99 of 1,362 ms, and nothing broken. **The region [did not](ten-to-a-core.md#a-fifth-of-the-region-on-machines).**
+
+**The whole storm missed narrowly,** in [one run](../docs/reports/storm-4000.json) of `8eb23ca6` under the fresh seed 9417. Its p99 was 2,147 ms: 1.24% of the waits were over 2 s, where 1% may be.
+Five of 4,673 splits were late, by 0.02 to 1.0 s. No view was needless, one member was evicted, and no message was missed. A first try on those machines never began, since its command arrived after the start time.
+The seed and the machines differ from the third run's, so the step from 2,462 ms is not a clean measure of the changes.
+
+| a request, ms | took | limit | ordering | receipts | noticing | changing | merging |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| typical | 513 | 160 | 219 | 280 | 2 | 0 | 0 |
+| the slowest 1% | 2,147 and up | 820 | 881 | 896 | 738 | 404 | 0 |
+
+| phase | limit, s | half | 90% | last | nodes, % | sending, % | lab, % | withheld, % | waiting, % | the last tenth's idle time, % | waits over 2 s, % of all |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| the start | 0.5 | 9.9 | 12.2 | 13.1 | 24 | 22 | 6 | 2 | 45 | 45 | |
+| 50 valleys are cut off | 0.7 | 2.2 | 4.0 | 5.9 | 19 | 20 | 8 | 2 | 51 | 46 | 0.22 |
+| they return | 0.5 | 2.8 | 3.3 | 4.0 | 24 | 26 | 7 | 2 | 41 | 32 | 0.16 |
+| the busiest node crashes | 0.7 | 2.8 | 4.0 | 4.1 | 17 | 25 | 7 | 2 | 49 | 52 | 0.09 |
+| it returns | 0.5 | 1.9 | 2.2 | 2.7 | 16 | 26 | 7 | 2 | 49 | 46 | |
+| four sites lose power | 0.7 | 1.9 | 2.5 | 2.9 | 17 | 22 | 7 | 2 | 53 | 44 | 0.04 |
+| they return, with empty disks | 0.5 | 3.9 | 6.0 | 9.9 | 16 | 22 | 6 | 2 | 53 | 51 | |
+| 120 join each of six groups | 0.5 | 5.0 | 5.2 | 5.7 | 19 | 24 | 7 | 2 | 49 | 50 | 0.03 |
+| they leave | 0.3 | 2.5 | 2.9 | 3.5 | 19 | 25 | 7 | 2 | 46 | 40 | |
+| after the run of crashes | 0.5 | 1.3 | 1.5 | 1.9 | 16 | 23 | 6 | 2 | 53 | 47 | |
+| the network splits in two | 0.7 | 2.1 | 2.3 | 2.7 | 20 | 22 | 7 | 2 | 49 | 43 | 0.09 |
+| it heals | 0.5 | 1.9 | 2.2 | 2.5 | 22 | 24 | 7 | 2 | 44 | 39 | |
+
+The disk's share was 0 throughout. An empty cell is under 0.03. This run had no extra log lines, so why each phase's last machine was last is not traced. They were a third to half idle, so they waited for others.
+
+**What stands in the way.** A typical request takes 3.2 times its limit, and the slowest hundredth begins at 2.6 times.
+
+- **Five busy groups hold half of the long waits.** They go at the pace of their fullest machine, and 264 machines were over 90% busy in some second. Roots are not placed by load.
+- **Calm periods have 0.22% of them,** nearly the whole miss. The worst calm seconds are the first four of traffic, with a p99 of 4 s, on nodes that have yet to carry a message.
+- **Noticing takes 0.74 s** of a slow wait, and [cannot be shortened](late-splits.md) while a fade may end on a longer route.
+- **Sending costs more than computing:** 23 points of a core against 16. A wake-up is what these machines charge for, so rests between batches make up most of a typical wait.
