@@ -135,6 +135,6 @@ The disk's share was 0 throughout. An empty cell is under 0.03. This run had no 
 **What stands in the way.** A typical request takes 3.2 times its limit, and the slowest hundredth begins at 2.6 times.
 
 - **Five busy groups hold half of the long waits.** They go at the pace of their fullest machine, and 264 machines were over 90% busy in some second. Roots are not placed by load.
-- **Calm periods have 0.22% of them,** nearly the whole miss. The worst calm seconds are the first four of traffic, with a p99 of 4 s, on nodes that have yet to carry a message.
+- **Calm periods have 0.22 of those 1.24 points,** nearly the whole miss. The worst calm seconds are the first four of traffic, with a p99 of 4 s, on nodes that have yet to carry a message.
 - **Noticing takes 0.74 s** of a slow wait, and [cannot be shortened](late-splits.md) while a fade may end on a longer route.
 - **Sending costs more than computing:** 23 points of a core against 16. A wake-up is what these machines charge for, so rests between batches make up most of a typical wait.
