@@ -5,6 +5,32 @@ and [docs/promises.md](../docs/promises.md) says what is checked today.
 
 ## Runs
 
+### Tokens after lost disks, and followers that stall
+
+**At `8eb23ca6`, five runs with 724,972 sends found no wrong key, order or outcome, and nothing lost from the disks. But in two of them followers were not told some kept messages before the run ended (B2141, open).**
+They were model-run, on the native program, with the extended checker and the second judge of the next section. The judging model had written none of the code but two small mends. Each seed was fresh and ran once, on a machine whose load was 90 to 220 on 32 cores. `eedd4a83` came later, and was not run.
+
+Nodes were killed, paused, cut off, and restarted on old and empty disks, and the first four runs revoked a device. This time programs also repeated the tokens that a lost disk had forgotten, at once and later.
+
+| seed | sites, round trip, loss | sends | kills | slowest split, heal | wait p99 | broken |
+| --- | --- | --- | --- | --- | --- | --- |
+| 9301 | 12+4+3+3, 80 ms, 1% | 79,794 | 54 | 2.9 s, 2.9 s | 4.6 s | none |
+| 9302 | 18+4+3+3, 100 ms, 1% | 178,255 | 63 | 2.3 s, 3.0 s | 6.4 s | **`kept_is_not_lost`, 5** |
+| 9303 | 7+7+7+7, 240 ms, 3%, no labels | 127,823 | 70 | 3.0 s, 5.7 s | 20.0 s | **`kept_is_not_lost`, 354** |
+| 9304 | 20+3+3, 80 ms, 1%, one hot group | 203,253 | 64 | 2.0 s, 3.6 s | 6.6 s | `hold_ms`, 6 |
+| 9305 | 12+8+6+4, 120 ms, 2% | 135,847 | 27 | 2.7 s, 4.4 s | 7.1 s | none |
+
+- **B2141.** Every owed message was in every final `log`. But from some message of an author on, a node's `follow` gave none of that author's, and no gap. Nor did a joined client get those that had not come live.
+  In 9302 it was one node and one author, from that author's first message after a restart, for 60 s. Another node's follower had each within 5 s. In 9303 it was most nodes, largely for the authors of other sites, for up to 145 s. Both lasted to the end, 20 s or more after the last view.
+  That looks like the wait for an author's earlier messages (H6). The cause was not traced, and nobody knows whether it ends.
+  It is older than this code: 9303 with 190 s of faults showed it at `f077f998` too, at four nodes, for up to 150 s. A first guess, that groups waited too long in line to ask, was therefore wrong.
+- **`hold_ms`.** The four misses that the report prints took 3.0 to 3.3 s for a hold of 2 s, while the recorder itself ran over 1 s late.
+- **Tokens.** No device was told two copies of any of 10,530 tokens on one disk. After a lost disk 1,432 repeats were recognised, and 78 were saved anew, each with `may_repeat`. Ten tokens were not judged, since their only known disk was replaced. Whether their followers stalled was not judged.
+- **The judges still judge.** Six faults were planted in copies of 9301's record: a second key, a delivered message called `refused`, `partial` called `stable`, a token with two ids, a second copy told, and a message taken out of a log. The second judge caught each, and `outside/check` the third, which alone was given to it.
+
+**From the manual, on two or three real nodes.** 200 orders and a file were repeated after old and empty disks, in reach and cut off, and each node had each once. A first send with a token took up to 0.2 s longer than one without.
+TAK lost and repeated none of 554 pinged markers and chats through kills of server and node, a cut and lost disks. `archive` met a full disk, an expired file, puts and formulas, and was wrong only about [a slow reader](archive.md) (B2140, mended). No real spreadsheet was run, and no power was cut.
+
 ### Sealing anew, machines and tokens, on the native program
 
 **At `ebb200ee`, four runs with 515,147 sends found no loss, wrong answer or leak. They found one protocol bug that cost only time, and three rules that had stopped judging.**
