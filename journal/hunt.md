@@ -49,3 +49,26 @@ For 18128, shortening the time for which deep members admit latecomers made the 
 
 At 11ab415 seeds 1 to 20,000 pass, and 11 of 60,000 fresh ones fail. Seven of the eight that I tried on the code from before these changes fail there too.
 The protocol's page of that time sorts them.
+
+## Both hunts on fresh seeds, at 8eb23ca6 and eedd4a83
+
+Each had two threads of an overloaded machine for thirteen minutes. No failure was traced to its cause or mended, and no seed was tried on older code.
+
+**The protocol's hunt,** at 8eb23ca6: 2 of seeds 91,000,000 to 91,001,199 failed. Neither broke a promise of safety.
+
+| seed | what happened |
+| --- | --- |
+| 91000631 | A send missed its deadline at 16.5 s. It had its outcome only at 37.2 s, though the last fault had ended at 10.5 s. |
+| 91001151 | One needless view. |
+
+**[The store's hunt](store-hunt.md),** at eedd4a83: 8 of seeds 9,100,001 to 9,101,150 failed. Its last recorded run of fresh seeds had failed 1 of 3,000. Whether the store or the judge is wrong is not known.
+
+| seeds | rule | what happened |
+| --- | --- | --- |
+| 9100263 | `NO_GAP` | An author's disk hung, and it saved a message with 35 s to live 108 s after it was asked. Another member's readers had the gap `out_of_reach`, and then neither the message nor a further gap. |
+| 9100328 | `NOT_REPLACED` | A visitor's disk was emptied, and it sent a key again while alone. Seven minutes after it had met the other two, they listed only the older message, with no conflict. They also lacked two more messages that it listed. |
+| 9100517 | `NOT_REPLACED` | An author lost its data twice, and sent a key again while its syncs failed. All three members listed both messages as in conflict, where the judge wants the older one replaced. |
+| 9100134 | `FALSE_GAP` | A newcomer whose store had been removed had the gap `may_have_belonged`, though it had missed nothing. |
+| 9100191, 9100608, 9100720, 9100941 | `UNDATED_GAP` | The same needless gap after reboots, which the judge classes with the limit B994. |
+
+**Not run:** the protocol's hunt with `--roaming`, the loaded hunt, the store's hunt with `--small`, and any shrinking.
