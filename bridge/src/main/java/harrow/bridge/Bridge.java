@@ -9,6 +9,7 @@ import harrow.client.Payload;
 import harrow.client.StoreEvent;
 import harrow.serving.NettyLog;
 import harrow.serving.Port;
+import harrow.serving.Uptime;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoopGroup;

@@ -13,6 +13,7 @@ import harrow.client.Send;
 import harrow.client.Stamp;
 import harrow.client.StoreEvent;
 import harrow.client.Will;
+import harrow.serving.Uptime;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -2,6 +2,7 @@ package harrow.bridge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harrow.serving.Uptime;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

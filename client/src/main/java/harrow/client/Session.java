@@ -197,6 +197,10 @@ final class Session {
     }
   }
 
+  CompletableFuture<Stored> put(Put put) {
+    return store(put.group(), StoreWire.put(put, connection.originMs()));
+  }
+
   /** Makes a request of the store. Only a put's outcome is ever completed. */
   synchronized CompletableFuture<Stored> store(String group, ObjectNode request) {
     if (ended || calls.isFull()) {

@@ -29,7 +29,7 @@ public final class Store {
 
   /** Gives a key a value. The future completes once that is on the node's disk. */
   public CompletableFuture<Stored> put(Put put) {
-    return session.get().store(put.group(), StoreWire.put(put));
+    return session.get().put(put);
   }
 
   /** Says that the name is now connected through this client, which voids its earlier wills. */

@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
 final class StoreWire {
   private StoreWire() {}
 
-  static ObjectNode put(Put put) {
+  static ObjectNode put(Put put, long originMs) {
     ObjectNode json =
         Wire.request("put")
             .put("group", put.group())
@@ -20,6 +20,8 @@ final class StoreWire {
             .put("hold_ms", TimeUnit.MILLISECONDS.convert(put.hold()));
     put.view().ifPresent(view -> json.put("view", view));
     put.stamp().ifPresent(stamp -> json.put("stamp", stamp.text()));
+    put.date().ifPresent(date -> json.put("date_ms", date.atMs() - originMs));
+    put.date().flatMap(Put.Date::after).ifPresent(stamp -> json.put("after", stamp.text()));
     put.claim().ifPresent(name -> json.put("claim", name));
     return content(json, put.clear(), put.expiry(), put.priority(), put.payload());
   }

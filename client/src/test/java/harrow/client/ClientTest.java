@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
@@ -115,6 +116,12 @@ class ClientTest extends PlayedNode {
   }
 
   private void assertThatTheNodeBeganAt(long originMs) throws Exception {
+    client
+        .store()
+        .put(
+            Put.of("g", "k", new Payload.Text("x"))
+                .dated(originMs - 5, Optional.of(new Stamp("s"))));
+    assertThat(request().toString()).contains("\"date_ms\":-5,\"after\":\"s\"");
     client.send(Send.text("g", "x").dated(originMs + 7).withPriority(Priority.BULK));
     assertThat(request().get("date_ms").asLong()).isEqualTo(7);
     say("{'event':'message','group':'g','view':'v','seq':1,'from':'b/1','text':'','date_ms':-9}");

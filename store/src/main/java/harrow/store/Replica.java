@@ -117,9 +117,17 @@ public final class Replica {
    * @param claim the id of the claim on whose behalf it is put, or 0
    */
   public LiveRecord put(Draft draft, long claim) {
+    return put(draft, claim, null);
+  }
+
+  /** The same for a change that may have been made some time ago. */
+  public LiveRecord put(Draft draft, long claim, @Nullable Backdating made) {
     records.revocations.note();
     Versions held = records.values.of(draft.key());
-    Content content = claims.contentFor(claim, records.timeAfter(held.top()), draft);
+    long latestUs = records.timeAfter(held.top());
+    long timeUs =
+        made == null ? latestUs : made.timeUs(records.clock.nowUs() - records.waitedUs(), latestUs);
+    Content content = claims.contentFor(claim, timeUs, draft);
     return records.values.put(content, held).toLive(records.nowUs());
   }
 

@@ -18,7 +18,7 @@ public record Stamp(long timeUs, long digest) {
   /** Undoes {@link #text}, or throws {@link IllegalArgumentException}. */
   public static Stamp parse(String text) {
     if (!text.matches("[0-7][0-9a-f]{15}-[0-9a-f]{16}")) {
-      throw new IllegalArgumentException("'stamp' is not a stamp");
+      throw new IllegalArgumentException("that is not a stamp");
     }
     return new Stamp(
         HexFormat.fromHexDigitsToLong(text, 0, 16), HexFormat.fromHexDigitsToLong(text, 17, 33));

@@ -9,6 +9,7 @@ import harrow.protocol.api.Event;
 import harrow.protocol.api.Neighbour;
 import harrow.protocol.api.Result;
 import harrow.protocol.api.Send;
+import harrow.store.Backdating;
 import harrow.store.HungDisk;
 import harrow.store.LiveRecord;
 import harrow.store.Replica;
@@ -140,6 +141,7 @@ final class GroupStore {
           public void start(Consumer<Store.Answer<LiveRecord>> done) {
             long claim = wills.idOf(session, put.claim());
             long seen = Math.max(seenUs, put.afterUs());
+            Backdating made = put.date() == null ? null : put.date().seenFrom(desk.nowUs());
             ticket =
                 desk.jobs.write(
                     group,
@@ -147,7 +149,7 @@ final class GroupStore {
                       replica.onSeen(seen);
                       return put.again() instanceof Stamp stamp
                           ? replica.repeat(put.draft(), claim, stamp)
-                          : replica.put(put.draft(), claim);
+                          : replica.put(put.draft(), claim, made);
                     },
                     done);
           }

@@ -1,5 +1,8 @@
 package harrow.node.clients;
 
+import static harrow.protocol.station.Agenda.MS;
+
+import harrow.store.Backdating;
 import harrow.store.Draft;
 import harrow.store.Stamp;
 import harrow.store.Will;
@@ -21,9 +24,30 @@ public sealed interface StoreRequest
    * @param claim the name on whose behalf it is put, or empty
    * @param again the stamp of an earlier put whose live message is to be repeated, or null
    * @param afterUs a time from elsewhere, which the group's clock is first to pass
+   * @param date when the change was made, if not now
    */
-  record Put(Request.Send send, Draft draft, String claim, @Nullable Stamp again, long afterUs)
+  record Put(
+      Request.Send send,
+      Draft draft,
+      String claim,
+      @Nullable Stamp again,
+      long afterUs,
+      @Nullable Date date)
       implements StoreRequest {
+    /** A time on the node's clock, and a value that the change's maker had seen by then. */
+    public record Date(long atMs, @Nullable Stamp after) {
+      /** Any age beyond this is as good as another, and might overflow. */
+      private static final long OLDEST_MS = -(1L << 52);
+
+      Backdating seenFrom(long nowUs) {
+        return new Backdating(nowUs - Math.clamp(atMs, OLDEST_MS, nowUs / MS) * MS, after);
+      }
+    }
+
+    public Put(Request.Send send, Draft draft, String claim, @Nullable Stamp again, long afterUs) {
+      this(send, draft, claim, again, afterUs, null);
+    }
+
     public Put(Request.Send send, Draft draft, String claim, @Nullable Stamp again) {
       this(send, draft, claim, again, 0);
     }

@@ -20,7 +20,8 @@ enum Op {
   SEND(
       "group text data hold_ms min_members count_passing priority view date_ms"
           + " keep_s key once upload name bytes sha256"),
-  PUT("group key text data clear expiry_s claim stamp hold_ms min_members priority view"),
+  PUT(
+      "group key text data clear expiry_s claim stamp date_ms after hold_ms min_members priority view"),
   WATCH("group"),
   CLAIM("group name text data key clear expiry_s priority even_unsaved"),
   RELEASE("group name fire"),

@@ -217,7 +217,7 @@ public final class RequestParser {
         date());
   }
 
-  private OptionalLong date() {
+  OptionalLong date() {
     return switch (fields.get("date_ms")) {
       case null -> OptionalLong.empty();
       case Number ms -> OptionalLong.of((long) ms.doubleValue());

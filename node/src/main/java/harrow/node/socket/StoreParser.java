@@ -9,6 +9,8 @@ import harrow.protocol.api.Payload;
 import harrow.store.Draft;
 import harrow.store.Stamp;
 import harrow.store.Will;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the store's requests from the fields of a line, or throws {@link IllegalArgumentException}.
@@ -28,9 +30,22 @@ record StoreParser(RequestParser line) {
             line.count("min_members", 0),
             line.priority(),
             line.view());
-    Object stamp = line.field("stamp");
-    return new StoreRequest.Put(
-        send, draft, claim, stamp == null ? null : Stamp.parse(stamp.toString()));
+    return new StoreRequest.Put(send, draft, claim, stamp("stamp"), 0, date());
+  }
+
+  private StoreRequest.Put.@Nullable Date date() {
+    OptionalLong atMs = line.date();
+    Stamp after = stamp("after");
+    require(after == null || atMs.isPresent(), "'after' needs 'date_ms'");
+    return atMs.isPresent() ? new StoreRequest.Put.Date(atMs.getAsLong(), after) : null;
+  }
+
+  private @Nullable Stamp stamp(String name) {
+    try {
+      return line.field(name) instanceof Object text ? Stamp.parse(text.toString()) : null;
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException("'" + name + "' is not a stamp", e);
+    }
   }
 
   StoreRequest claim() {

@@ -6,8 +6,10 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import harrow.node.clients.Notice;
 import harrow.node.clients.Request;
+import harrow.node.clients.StoreRequest;
 import harrow.protocol.api.Priority;
 import harrow.protocol.api.Result;
+import harrow.store.Stamp;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -95,10 +97,24 @@ class RequestParserTest {
   }
 
   @Test
-  void aFieldOfASendIsRefusedInAPutAlthoughTheQuickReaderKnowsIt() {
+  void aFieldOfASendIsRefusedInAClaimAlthoughTheQuickReaderKnowsIt() {
     var outcome =
-        (Notice.Outcome) answer("{'op':'put','group':'g','ref':'r','text':'a','date_ms':1}");
+        (Notice.Outcome) answer("{'op':'claim','group':'g','ref':'r','text':'a','date_ms':1}");
     assertThat(((Result.Refused) outcome.result()).reason()).contains("no field 'date_ms'");
+  }
+
+  @Test
+  void aPutMayHaveADateAndWithItTheStampThatItReplaces() throws BadRequest {
+    String put = "{'op':'put','group':'g','ref':'r','key':'k','text':'a',%s}";
+    Stamp seen = new Stamp(5, 6);
+    var dated =
+        (Request.ForStore) parse(put.formatted("'date_ms':-7,'after':'" + seen.text() + "'"));
+    assertThat(((StoreRequest.Put) dated.request()).date())
+        .isEqualTo(new StoreRequest.Put.Date(-7, seen));
+    assertThat(answer(put.formatted("'date_ms':1,'after':'x'")).toString())
+        .contains("'after' is not a stamp");
+    assertThat(answer(put.formatted("'after':'" + seen.text() + "'")).toString())
+        .contains("needs 'date_ms'");
   }
 
   @Test

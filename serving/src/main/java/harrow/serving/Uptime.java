@@ -1,4 +1,4 @@
-package harrow.bridge;
+package harrow.serving;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
@@ -9,10 +9,10 @@ import java.math.BigDecimal;
 
 /**
  * The time since the machine started, including the time for which it was suspended. Java's own
- * monotonic clock leaves that out, so after a laptop had slept the bridge would date its
- * publications long ago on the node's clock, and they would expire unheard.
+ * monotonic clock leaves that out, so after a laptop had slept a server would date its requests
+ * long ago on the node's clock, and they would expire unheard or lose to older ones.
  */
-final class Uptime {
+public final class Uptime {
   /** Kept open, since there may be no descriptor to spare later. */
   private static final RandomAccessFile SOURCE = open();
 
@@ -22,7 +22,7 @@ final class Uptime {
   private Uptime() {}
 
   /** In steps of 10 ms. The file is read again only once the wall clock has moved. */
-  static synchronized long nowMs() {
+  public static synchronized long nowMs() {
     long wallMs = System.currentTimeMillis();
     if (wallMs != lastWallMs) {
       lastWallMs = wallMs;
