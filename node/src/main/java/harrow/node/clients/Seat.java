@@ -290,26 +290,25 @@ final class Seat {
   }
 
   private void admitWaiting(long nowUs) {
-    List<Session> admitted = List.copyOf(waiting);
-    boolean toBelong = !passing.containsAll(admitted);
-    waiting.clear();
-    passing.clear();
     try {
-      take(nowUs, toBelong);
+      take(nowUs, !passing.containsAll(waiting));
     } catch (IllegalArgumentException refusal) {
       String reason = String.valueOf(refusal.getMessage());
-      for (Session session : admitted) {
+      for (Session session : takeWaiting()) {
         session.tell(new Notice.Rejected(reason, group, null));
         parked.refuseAllOf(session, reason);
       }
-      return;
-    }
-    admitted.forEach(audience::attach);
-    for (Send send : parked.release(nowUs)) {
-      protocol.send(nowUs, group, send);
     }
   }
 
+  private List<Session> takeWaiting() {
+    List<Session> all = List.copyOf(waiting);
+    waiting.clear();
+    passing.clear();
+    return all;
+  }
+
+  /** Whoever takes the seat takes it for all who wait, so nobody waits for a seat that is taken. */
   private void take(long nowUs, boolean toBelong) {
     if (toBelong) {
       protocol.join(nowUs, group);
@@ -318,6 +317,10 @@ final class Seat {
     }
     belongs = toBelong;
     phase = Phase.TAKEN;
+    takeWaiting().forEach(audience::attach);
+    for (Send send : parked.release(nowUs)) {
+      protocol.send(nowUs, group, send);
+    }
   }
 
   private void giveUp(long nowUs, String reason) {

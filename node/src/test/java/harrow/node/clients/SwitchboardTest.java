@@ -94,6 +94,17 @@ class SwitchboardTest {
         .isNotEqualTo(first.me());
   }
 
+  /** The node is told to stay just after its leave has ended, and before it has been polled. */
+  @Test
+  void soDoesOneThatIsStillWaitingWhenTheNodeIsToldToStay() {
+    ana.heard.clear();
+    ana.leave().join();
+    ana.await(Notice.Left.class);
+    pair.ana.stayIn(pair.nowUs, GROUP);
+
+    assertThat(ana.awaitMembers(2).me()).isNotEqualTo(first.me());
+  }
+
   @Test
   void leavesAreAnsweredInOrderAndNothingFollowsThem() {
     ana.heard.clear();
