@@ -7,6 +7,7 @@ import static harrow.protocol.station.Agenda.SECOND;
 import harrow.protocol.api.Bulk;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Neighbour;
+import harrow.protocol.api.Priority;
 import harrow.protocol.api.Result;
 import harrow.protocol.api.Send;
 import harrow.store.Backdating;
@@ -202,6 +203,11 @@ final class GroupStore {
           @Override
           public void start(Consumer<Store.Answer<Stamp>> done) {
             wills.release(session, release, done);
+          }
+
+          @Override
+          public @Nullable Priority firedPriority() {
+            return release.fire() ? wills.priorityOf(session, release.name()) : null;
           }
 
           /** It is done all the same, or a will that its client has withdrawn would fire. */

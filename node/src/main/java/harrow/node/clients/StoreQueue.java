@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class StoreQueue {
   static final String DISK_HANGS = "this node's disk is not answering";
+  private static final String BEHIND_ANOTHER = "hold_ms passed while an earlier request was held";
 
   /**
    * A write that takes longer shows that the disk is overdue: it is ten times what opening the
@@ -49,6 +50,11 @@ final class StoreQueue {
     /** Whether the disk may show, or has shown, that it has been done before. */
     default boolean mayBeRepeat() {
       return false;
+    }
+
+    /** The priority of a will that it fires. Its client's later sends of that wait for it too. */
+    default @Nullable Priority firedPriority() {
+      return null;
     }
 
     /** It is on the disk, and its client had stopped waiting. */
@@ -92,9 +98,16 @@ final class StoreQueue {
     Runnable start = () -> {};
     @Nullable Write<?> write;
 
-    Entry(Session session, Send send) {
+    /** Its own lane, and that of a will which it fires. */
+    final List<Lane> holds;
+
+    Entry(Session session, Send send, @Nullable Priority fired) {
       this.session = session;
       this.send = send;
+      holds =
+          fired == null || fired == send.priority()
+              ? List.of(laneOf(send))
+              : List.of(laneOf(send), new Lane(send.client(), fired));
       heldUntilUs = desk.nowUs() + send.holdMs() * MS;
       expiresUs = heldUntilUs;
     }
@@ -130,7 +143,7 @@ final class StoreQueue {
 
   /** It waits until {@link #startAll}. */
   <T> void add(Session session, Send send, Write<T> write) {
-    Entry entry = new Entry(session, send);
+    Entry entry = new Entry(session, send, write.firedPriority());
     entry.start = () -> write.start(answer -> onAnswer(entry, write, answer));
     entry.write = write;
     enter(entry, unstarted);
@@ -141,13 +154,13 @@ final class StoreQueue {
     if (lanes.isEmpty() || !lanes.containsKey(laneOf(send))) {
       return false;
     }
-    enter(new Entry(session, send), outgoing);
+    enter(new Entry(session, send, null), outgoing);
     return true;
   }
 
   private void enter(Entry entry, SequencedSet<Entry> stage) {
     stage.add(entry);
-    lanes.computeIfAbsent(laneOf(entry.send), _ -> new LinkedHashSet<>()).add(entry);
+    entry.holds.forEach(lane -> lanes.computeIfAbsent(lane, _ -> new LinkedHashSet<>()).add(entry));
     firstExpiryUs = Math.min(firstExpiryUs, entry.expiresUs);
     desk.wake();
   }
@@ -246,35 +259,57 @@ final class StoreQueue {
       long leftUs = desk.store.hangs() ? 0 : entry.patienceUs - atDiskUs(entry);
       entry.expiresUs = leftUs > 0 ? Math.max(entry.expiresUs, nowUs + leftUs) : entry.expiresUs;
     }
-    for (Entry entry : unstarted) {
-      // A hold of 0 sets no deadline at the disk, and only the disk knows a repeat.
-      if (entry.send.holdMs() == 0
-          && nowUs < entry.heldUntilUs + DISK_US
-          && !isDiskBehind()
-          && entry.write != null
-          && entry.write.mayBeRepeat()) {
-        entry.expiresUs = nowUs + LOOKUP_US;
-      }
-    }
+    awaitLookups(nowUs);
     Predicate<Entry> due = entry -> entry.expiresUs <= nowUs;
-    String hangs = "hold_ms passed, and " + DISK_HANGS;
 
     // Sends go first, or giving up a put would let those behind it out after their time.
-    giveUp(outgoing, due, "hold_ms passed while an earlier request waited for the store");
-    giveUp(atDisk, due, hangs);
-    giveUp(
-        unstarted,
-        due,
-        entry ->
-            !isDiskBehind() && entry.obstacle() instanceof String obstacle
-                ? "hold_ms passed before " + obstacle
-                : hangs);
+    giveUp(outgoing, due, BEHIND_ANOTHER);
+    giveUp(atDisk, due, this::waitForDisk);
+    giveUp(unstarted, due, this::waitToStart);
     firstExpiryUs =
         lanes.values().stream()
             .flatMap(SequencedSet::stream)
             .mapToLong(entry -> entry.expiresUs)
             .reduce(NEVER, Math::min);
     return firstExpiryUs;
+  }
+
+  /**
+   * A hold of 0 sets no deadline at the disk, and only the disk knows a repeat. But one that is
+   * behind a held request is itself held, whatever the disk says.
+   */
+  private void awaitLookups(long nowUs) {
+    Set<Lane> held = new HashSet<>();
+    for (Entry entry : unstarted) {
+      if (held.contains(laneOf(entry.send))) {
+        continue;
+      }
+      if (entry.write == null || !entry.write.mayBeRepeat()) {
+        if (entry.expiresUs > nowUs) {
+          held.add(laneOf(entry.send));
+        }
+      } else if (entry.send.holdMs() == 0
+          && nowUs < entry.heldUntilUs + DISK_US
+          && !isDiskBehind()) {
+        entry.expiresUs = nowUs + LOOKUP_US;
+      }
+    }
+  }
+
+  /** Only a disk that is overdue has failed. A short hold can pass at any. */
+  private String waitForDisk(Entry entry) {
+    return desk.isDiskOverdue() || (atDisk.contains(entry) && atDiskUs(entry) >= DISK_US)
+        ? "hold_ms passed, and " + DISK_HANGS
+        : "hold_ms passed while this node's disk was still writing";
+  }
+
+  private String waitToStart(Entry entry) {
+    if (isDiskBehind()) {
+      return waitForDisk(entry);
+    }
+    return entry.obstacle() instanceof String obstacle
+        ? "hold_ms passed before " + obstacle
+        : BEHIND_ANOTHER;
   }
 
   /** Refuses what those clients have asked for, unless the disk has it already. */
@@ -296,16 +331,14 @@ final class StoreQueue {
   private void giveUp(
       SequencedSet<Entry> stage, Predicate<Entry> which, Function<Entry, String> reason) {
     for (Entry entry : stage.stream().filter(which).toList()) {
+      String why = reason.apply(entry);
       boolean started = atDisk.contains(entry);
       boolean isSaved = outgoing.contains(entry);
       if (stage.remove(entry)) {
         if (started) {
           abandon(entry);
         }
-        fail(
-            entry,
-            reason.apply(entry),
-            !isSaved && entry.write != null && !entry.write.abandon(started));
+        fail(entry, why, !isSaved && entry.write != null && !entry.write.abandon(started));
         leaveLane(entry);
       }
     }
@@ -327,8 +360,10 @@ final class StoreQueue {
   }
 
   private void leaveLane(Entry entry) {
-    Objects.requireNonNull(lanes.get(laneOf(entry.send))).remove(entry);
-    drain(laneOf(entry.send));
+    for (Lane lane : entry.holds) {
+      Objects.requireNonNull(lanes.get(lane)).remove(entry);
+      drain(lane);
+    }
   }
 
   private void drain(Lane key) {

@@ -6,6 +6,7 @@ import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.protocol.api.Priority;
 import harrow.protocol.api.Result;
+import harrow.protocol.api.Send;
 import harrow.store.Claims;
 import harrow.store.Replica;
 import harrow.store.Stamp;
@@ -50,6 +51,17 @@ final class Wills implements Outlet {
   /** The memory that a claim takes besides its will. */
   private static final int CLAIM_BYTES = 256;
 
+  /** A client has fired a will, and its later requests wait for the answer to that. */
+  private static final class Release {
+    final Session owner;
+    Runnable answer = () -> {};
+    boolean awaitsWill;
+
+    Release(Session owner) {
+      this.owner = owner;
+    }
+  }
+
   /** A claim that has ended, and is still on the disk. */
   private static final class Ending {
     final long id;
@@ -66,6 +78,9 @@ final class Wills implements Outlet {
     boolean confirmed;
 
     boolean stored;
+
+    /** It is null unless a client waits for its will's first attempt to be made. */
+    @Nullable Release release;
 
     Ending(long id, int bytes, boolean fire, Consumer<Claims> restore) {
       this.restore = restore;
@@ -105,6 +120,12 @@ final class Wills implements Outlet {
   /** The id of the claim of that name, if it is that client's, or else 0. */
   long idOf(Session owner, String name) {
     return find(owner, name) instanceof Claim claim ? claim.id : 0;
+  }
+
+  @Nullable Priority priorityOf(Session owner, String name) {
+    return find(owner, name) instanceof Claim claim && claim.will instanceof Will will
+        ? will.priority()
+        : null;
   }
 
   private @Nullable Claim find(Session owner, String name) {
@@ -178,6 +199,7 @@ final class Wills implements Outlet {
     }
     boolean fire = request.fire();
     Consumer<Claims> restore = claim.restoring();
+    Release release = new Release(owner);
     write(
         claims -> {
           restore.accept(claims);
@@ -187,12 +209,22 @@ final class Wills implements Outlet {
           }
           return stamp;
         },
-        answer ->
-            done.accept(
-                answer.reason() == null || answer.refused()
-                    ? answer
-                    : new Store.Answer<>(answer.value(), answer.reason(), false, true)));
+        answer -> {
+          Store.Answer<Stamp> given =
+              answer.reason() == null || answer.refused()
+                  ? answer
+                  : new Store.Answer<>(answer.value(), answer.reason(), false, true);
+          release.answer = () -> done.accept(given);
+          if (!release.awaitsWill) {
+            release.answer.run();
+          }
+        });
     end(claim, fire);
+    if (!barred && endings.get(claim.id) instanceof Ending ending && ending.fire) {
+      // Answers come in order, so that of the firing is the next.
+      release.awaitsWill = true;
+      ending.release = release;
+    }
   }
 
   /** Fires the wills of the clients that are gone. */
@@ -250,7 +282,13 @@ final class Wills implements Outlet {
             ending.restore.accept(claims);
             return claims.fire(ending.id, firedUs);
           },
-          answer -> onFired(ending, answer));
+          answer -> {
+            onFired(ending, answer);
+            if (ending.release instanceof Release release) {
+              ending.release = null;
+              release.answer.run();
+            }
+          });
       return;
     }
     write(
@@ -297,8 +335,15 @@ final class Wills implements Outlet {
     OptionalLong dateMs =
         firing.dated() ? OptionalLong.of(desk.nowUs() / MS) : OptionalLong.empty();
     String ref = Long.toString(ending.id);
-    desk.ask(
-        join(), new Request.Send(group, ref, firing.payload(), HOLD_MS, 0, priority, "", dateMs));
+    Session sender = join();
+    var request = new Request.Send(group, ref, firing.payload(), HOLD_MS, 0, priority, "", dateMs);
+    if (!(ending.release instanceof Release release)
+        || !desk.switchboard.holds(release.owner, group)) {
+      desk.ask(sender, request);
+    } else if (desk.switchboard.admit(sender, request) instanceof Send send) {
+      // It takes its turn among its client's sends, and its outcome still comes here.
+      desk.dispatch(sender, group, send.inTurnOf(release.owner.id));
+    }
   }
 
   private void retry(Ending ending) {

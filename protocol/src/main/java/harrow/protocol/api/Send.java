@@ -84,6 +84,12 @@ public record Send(
         readers);
   }
 
+  /** It keeps its order with that client's sends instead. */
+  public Send inTurnOf(long other) {
+    return new Send(
+        token, other, payload, holdMs, minMembers, countsVisitors, priority, view, dateMs, readers);
+  }
+
   /** If it is tied to a view, that is the one in which it was saved. */
   public Send onlyFor(Readers those) {
     String only = view.isEmpty() ? "" : those.view();

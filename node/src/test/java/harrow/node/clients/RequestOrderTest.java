@@ -1,0 +1,123 @@
+package harrow.node.clients;
+
+import static harrow.node.clients.Pair.GROUP;
+import static harrow.protocol.station.Agenda.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.crypto.Entropy;
+import harrow.node.socket.BadRequest;
+import harrow.node.socket.RequestParser;
+import harrow.node.store.InlineStore;
+import harrow.protocol.api.Result;
+import harrow.store.LiveRecord;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A client's requests take effect in its order, and one that waits in vain is told for what. */
+class RequestOrderTest {
+  private static final String FOR_THREE = "'op':'send','keep_s':60,'text':'x','min_members':3";
+
+  private final Pair net = new Pair();
+  @TempDir private Path directory;
+  @AutoClose private InlineStore anasDisk;
+  @AutoClose private InlineStore bosDisk;
+  private Pair.Client ana;
+  private Pair.Client bo;
+
+  @BeforeEach
+  void meet() {
+    anasDisk = useStore(net.ana, "ana");
+    bosDisk = useStore(net.bo, "bo");
+    ana = net.join(net.ana);
+    bo = net.join(net.bo);
+    ana.awaitMembers(2);
+    net.runFor(6 * SECOND);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"normal, false", "normal, true", "urgent, false", "bulk, true"})
+  void aSendFollowsTheWillThatItsClientHasFired(String priority, boolean keyed) throws BadRequest {
+    String level = ",'priority':'" + priority + "'";
+    ask("claim", "'op':'claim','name':'pump','text':'off'" + level + (keyed ? ",'key':'k'" : ""));
+    net.runFor(SECOND);
+
+    ask("release", "'op':'release','name':'pump','fire':true");
+    ask("send", "'op':'send','text':'on'" + level);
+    net.runFor(SECOND);
+
+    assertThat(heardByBo()).containsExactly("off", "on");
+  }
+
+  @Test
+  void andTheWillFollowsItsClientsHeldSend() throws BadRequest {
+    ask("claim", "'op':'claim','name':'pump','text':'off'");
+    net.runFor(SECOND);
+
+    ask("send", "'op':'send','text':'last words','min_members':3");
+    ask("release", "'op':'release','name':'pump','fire':true");
+    net.runFor(SECOND);
+    net.join(net.add("cy")).awaitMembers(3);
+    net.runFor(3 * SECOND);
+
+    assertThat(heardByBo()).containsExactly("last words", "off");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"'op':'put','key':'k'", "'op':'send','keep_s':60"})
+  void aSoundDiskIsNotBlamedForAnEarlierRequest(String request) throws BadRequest {
+    ask("held", FOR_THREE);
+    ask("behind", request + ",'text':'y','hold_ms':1000");
+    net.runFor(2 * SECOND);
+
+    assertThat(results("behind"))
+        .containsExactly(new Result.Refused("hold_ms passed while an earlier request was held"));
+  }
+
+  @Test
+  void aHoldOfZeroDoesNotWaitForOne() throws BadRequest {
+    String order = "'op':'send','keep_s':60,'text':'go','once':'17'";
+    ask("first", order);
+    net.runFor(SECOND);
+    ask("held", FOR_THREE);
+    ask("repeat", order + ",'hold_ms':0,'min_members':3");
+    net.runFor(SECOND / 10);
+
+    assertThat(results("repeat")).singleElement().isInstanceOf(Result.Refused.class);
+  }
+
+  private List<Result> results(String ref) {
+    return ana.all(Notice.Outcome.class).stream()
+        .filter(outcome -> outcome.ref().equals(ref))
+        .map(Notice.Outcome::result)
+        .toList();
+  }
+
+  private List<String> heardByBo() {
+    return bo.all(Notice.Message.class).stream()
+        .map(notice -> notice.message().payload())
+        .map(sent -> sent.stored() ? LiveRecord.of(sent).record().draft().payload() : sent)
+        .map(payload -> new String(payload.bytes(), UTF_8))
+        .toList();
+  }
+
+  private void ask(String ref, String fields) throws BadRequest {
+    String line = "{'group':'%s','ref':'%s',%s}".formatted(GROUP, ref, fields);
+    byte[] bytes = line.replace('\'', '"').getBytes(UTF_8);
+    ana.ask(RequestParser.parse(bytes, 0, bytes.length));
+  }
+
+  private InlineStore useStore(Switchboard node, String name) {
+    var identity = net.identities.get(name);
+    var disk = new InlineStore(directory.resolve(name), identity, () -> net.nowUs);
+    node.useStore(disk, identity.authority(), Entropy.seeded(1));
+    return disk;
+  }
+}
