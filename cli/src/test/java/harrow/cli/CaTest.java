@@ -364,6 +364,17 @@ class CaTest {
   }
 
   @Test
+  void aKeptDeviceKeepsAGrantThatItsOwnFileLacks() throws IOException {
+    succeed("appoint ~/ca north --groups ops-* --out ~ ben");
+    copy("keys/ben/credential", "on-the-device");
+    succeed("grant ~/ca --groups boats ~/keys/ben");
+
+    succeed("revoke ~/ca --deputy north --keep ~/on-the-device --out ~/ended");
+
+    assertThat(show("~/ended/ben").get("groups").toString()).contains("boats");
+  }
+
+  @Test
   void anAuthorityListsItsDeputies() throws IOException {
     succeed("appoint ~/ca north --groups ops-* --out ~ cho dev");
     succeed("appoint ~/ca south --groups medics --out ~ eve");

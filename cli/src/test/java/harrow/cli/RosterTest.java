@@ -1,5 +1,6 @@
 package harrow.cli;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -107,6 +108,86 @@ class RosterTest {
         .contains("d0: a new list", "ana: new, for ops fleet.hq.2")
         .endsWith("1 new, 1 changed, 64 unchanged\n");
     assertThat(fleetOf("d63").group()).isEqualTo("fleet.hq");
+  }
+
+  @Test
+  void eachOfTwoSheetsIsReadByItsOwnHeader() throws IOException {
+    roster("name,groups,site\nana,ops,hq\n\nName,Site,Groups\nben,port,medics\n");
+
+    assertThat(succeed(APPLY)).endsWith("2 new, 0 changed, 0 unchanged\n");
+    assertThat(identity("keys/ben").credential().grants()).containsExactly("medics");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          device,site,groups,note/ben,port,medics | looks like a header
+          Name,Grants/ben,medics                  | looks like a header
+          ben,ops,hq,"/cho,ops,hq,"               | ditto
+          ben,ops,",spare/cho,ops,",spare         | ditto
+          ben,ops,","                             | ditto
+          ben,ops,hq,"big/cho,ops,hq,screen 7"    | quotation mark
+          ben,ops,S\u00e3o Tom\u00e9,spare        | under 'site' is not UTF-8
+          """)
+  void whatCannotBeReadAsItWasMeantIsRefusedByItsLine(String rows, String reason)
+      throws IOException {
+    String text = "name,groups,site,note\nana,ops,hq,\n" + rows.replace('/', '\n') + "\n";
+    Files.writeString(home.resolve("roster.csv"), text, ISO_8859_1);
+
+    assertThat(run(APPLY).err()).containsPattern("roster.csv:3: .*" + reason);
+    assertThat(home.resolve("keys")).doesNotExist();
+  }
+
+  @Test
+  void whatIsNotUtf8CostsNothingInAColumnThatIsIgnored() throws IOException {
+    String text =
+        "name,r\u00f4le,groups\r\nana,\"Jos\u00e9,\r\nby day, or night\",ops\r\nben,caf\u00e9,ops\r\n";
+    Files.writeString(home.resolve("roster.csv"), text, ISO_8859_1);
+
+    assertThat(run(APPLY).out()).contains("ana: new, for ops", "ben: new, for ops");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "name,groups,coordinators\nana,ops,ana\nben,ops,ana\n",
+        "name,groups,site\nana,ops,hq\nben,ops,Port 2\n",
+        "name,groups\nana,ops\nben,ops\n"
+      })
+  void aColumnThatIsAbsentChangesNothing(String shorter) throws IOException {
+    roster("name,groups,site,coordinators\nana,ops,hq,ana\nben,ops,Port 2,ana\n");
+    succeed(APPLY);
+    String settings = Files.readString(home.resolve("keys/ben/harrow.toml"));
+    roster(shorter);
+
+    assertThat(succeed(APPLY)).endsWith("0 new, 0 changed, 2 unchanged\n");
+
+    Files.move(home.resolve("keys/ben"), home.resolve("gone"));
+    assertThat(run(APPLY).out()).contains("ben: files written again").contains("1 unchanged");
+    assertThat(home.resolve("keys/ben/harrow.toml")).hasContent(settings);
+
+    assertThat(run(APPLY + "-2").err()).contains("roster.csv:3: ben reports in", "a column");
+  }
+
+  @Test
+  void whereADeviceWasIsKnownAlthoughTheCoordinatorsDirectoryHasGone() throws IOException {
+    roster("name,groups,site,coordinators\nana,ops,hq,ana\nben,ops,port,ana\n");
+    succeed(APPLY);
+    succeed(INSTALL);
+    roster("name,groups,site,coordinators\nana,ops,hq,ana\nben,ops,valley,ana\n");
+
+    assertThat(run(APPLY + "-2").exit()).isZero();
+    Files.delete(home.resolve("ca/issued"));
+    assertThat(run(APPLY + "-3").exit()).isZero();
+    succeed("install ~/keys-3/ana --to ~/device");
+
+    for (String list : List.of("keys-2/ana/fleet.json", "device/fleet.json")) {
+      assertThat(FleetList.read(home.resolve(list)).devices().getLast().former())
+          .containsExactly("fleet.port");
+    }
   }
 
   @Test

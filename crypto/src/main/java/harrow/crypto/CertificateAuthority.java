@@ -3,7 +3,6 @@ package harrow.crypto;
 import static harrow.crypto.Credential.BLOCK;
 import static harrow.crypto.Credential.endOfBlock;
 import static harrow.crypto.LedgerEntry.NONE;
-import static harrow.crypto.LedgerEntry.UNUSED;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,11 +12,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * The offline authority, or its deputy. It vouches for names and grants, and never sees a group
- * key. It signs one key for a name, and nothing for a name that it has revoked. See
+ * key. It signs one key for a name, and no name or key that its {@link Ledger} shows revoked. See
  * journal/one-key-for-a-name.md.
  */
 public final class CertificateAuthority {
@@ -30,8 +30,7 @@ public final class CertificateAuthority {
   private final Secret seed;
   private final SigningKey key;
   private final Authority authority;
-  private final SortedMap<String, LedgerEntry> ledger;
-  private final List<Credential> issued = new ArrayList<>();
+  private final Ledger ledger;
 
   /** Empty unless this is a deputy. */
   private final Map<String, Warrant> warrants = new TreeMap<>();
@@ -47,7 +46,7 @@ public final class CertificateAuthority {
     this.key = new SigningKey(seed);
     this.authority = new Authority(key.publicKey());
     this.fleetKey = Optional.of(FleetKey.of(key));
-    this.ledger = new TreeMap<>(ledger);
+    this.ledger = new Ledger(ledger);
   }
 
   CertificateAuthority(
@@ -61,7 +60,7 @@ public final class CertificateAuthority {
     this.seed = seed;
     this.key = new SigningKey(seed);
     this.authority = authority;
-    this.ledger = new TreeMap<>(ledger);
+    this.ledger = new Ledger(ledger);
     warrants.forEach(warrant -> this.warrants.put(warrant.name(), warrant));
     bareWarrants.forEach(warrant -> this.bareWarrants.put(warrant.name(), warrant));
   }
@@ -83,10 +82,15 @@ public final class CertificateAuthority {
 
   /** Enrols a key under a name that is free, or that has this key already. */
   public Credential sign(KeyRequest request, List<String> grants) {
-    if (!isFree(request.name()) && !keysOf(request.name()).equals(request.keys())) {
-      throw Refusals.anotherKey(request.name());
+    String name = request.name();
+    ledger.requireUnrevoked(name, request.keys());
+    if (!isFree(name) && !keysOf(name).equals(request.keys())) {
+      throw Refusals.anotherKey(name);
+    } else if (Ledger.isUnproved(entryOf(name))) {
+      // A request comes from the device itself.
+      ledger.put(name, entryOf(name).withUnsure(false));
     }
-    return signNext(request.name(), request.keys(), grants);
+    return signNext(name, request.keys(), grants);
   }
 
   /** Gives the key that a name has a new credential, with just these grants. */
@@ -98,13 +102,13 @@ public final class CertificateAuthority {
   public boolean isFree(String name) {
     LedgerEntry entry = entryOf(name);
     // A deputy's own ledger shows the generations of the deputies before it as reserved.
-    return !entry.revoked()
+    return !entry.revoked().coversAll()
         && entry.generation() == NONE
         && (isDeputy() || entry.reserved() == NONE);
   }
 
   private PublicKeys keysOf(String name) {
-    LedgerEntry entry = unrevoked(name);
+    LedgerEntry entry = ledger.unrevoked(name);
     return entry.keys().orElseThrow(() -> Refusals.unknownKey(name, entry.generation() == NONE));
   }
 
@@ -113,30 +117,34 @@ public final class CertificateAuthority {
    * earlier version issued it. It must have been checked against the authority.
    */
   public void acknowledge(Credential held) {
-    LedgerEntry entry = unrevoked(held.name());
-    if (entry.keys().isPresent() && !entry.hasKeysOf(held)) {
-      throw Refusals.anotherKey(held.name());
-    } else if (entry.keys().isEmpty() && held.block() < entry.generation() / BLOCK) {
-      // An earlier version may have revoked it, and to sign it again would let its thief back in.
-      throw Refusals.replaced(held.name());
-    }
-    ledger.put(held.name(), entry.withIssued(held));
+    ledger.acknowledge(held);
   }
 
   /**
    * A view lists a name and a generation, so each credential gets a new one (R3). It lies beyond
-   * the warrants that the signer knows others to have, and so outlasts their ends.
+   * the warrants that the signer knows others to have, and so outlasts their ends. But a key that
+   * may have been revoked stays in its block, where that revocation voids it.
    */
   private Credential signNext(String name, PublicKeys keys, List<String> grants) {
     LedgerEntry entry = entryOf(name);
-    return signAt(Math.max(entry.generation(), entry.reserved()) + 1, name, keys, grants);
+    if (entry.unsure() && entry.generation() == endOfBlock(entry.generation())) {
+      throw Refusals.replaced(name);
+    }
+    int last = entry.unsure() ? entry.generation() : Math.max(entry.generation(), entry.reserved());
+    return signAt(Math.max(last, entry.revoked().upTo()) + 1, name, keys, grants);
   }
 
-  Credential signAt(int generation, String name, PublicKeys keys, List<String> grants) {
+  private Credential signAt(int generation, String name, PublicKeys keys, List<String> grants) {
+    var _ = ledger.unrevoked(name);
+    ledger.requireUnrevoked(name, keys);
+    return signUnchecked(generation, name, keys, grants);
+  }
+
+  /** Tests sign by this what earlier versions did: a revoked name is then in use again. */
+  Credential signUnchecked(int generation, String name, PublicKeys keys, List<String> grants) {
     Credential credential =
         Credential.sign(key, warrantFor(name, generation, grants), name, keys, generation, grants);
-    ledger.put(name, entryOf(name).withIssued(credential));
-    issued.add(credential);
+    ledger.noteSigned(credential);
     return credential;
   }
 
@@ -172,33 +180,40 @@ public final class CertificateAuthority {
 
   /** Takes back what {@link #issued} returned in an earlier run, before anything is signed. */
   public void recall(Bundle earlier) {
-    List<Credential> credentials = earlier.credentials();
-    issued.addAll(0, credentials);
-    for (Credential each : credentials) {
-      // The ledger of an earlier version has no keys.
-      LedgerEntry entry = entryOf(each.name());
-      if (entry.keys().isEmpty() && !entry.revoked() && entry.generation() == each.generation()) {
-        ledger.put(each.name(), entry.withIssued(each));
-      }
-    }
+    ledger.recall(earlier);
   }
 
-  /** Every credential that it remembers, of the names that it has not revoked. */
+  /** Every credential that it remembers, of the names that it has not revoked for ever. */
   public Bundle issued() {
     return Bundle.sign(
-        key, issued.stream().filter(each -> !entryOf(each.name()).revoked()).toList());
+        key,
+        ledger.issued().stream()
+            .filter(each -> !entryOf(each.name()).revoked().coversAll())
+            .toList());
+  }
+
+  /** See {@link Ledger#breaches}. */
+  public List<String> breaches() {
+    return ledger.breaches();
   }
 
   /** The last credential that it remembers signing for the key that a name has. */
   public Optional<Credential> latestOf(String name) {
-    return issued.reversed().stream()
-        .filter(each -> each.name().equals(name) && isCurrent(each))
+    return ledger.issued().reversed().stream()
+        .filter(each -> each.name().equals(name) && ledger.isCurrent(each))
         .findFirst();
+  }
+
+  /** All that it remembers signing for the key that each name has, the latest last. */
+  public Map<String, List<Credential>> currentByName() {
+    return ledger.issued().stream()
+        .filter(ledger::isCurrent)
+        .collect(Collectors.groupingBy(Credential::name));
   }
 
   /** Whether the ledger knows of no later credential of that name. */
   public boolean isLatest(Credential credential) {
-    return isCurrent(credential)
+    return ledger.isCurrent(credential)
         && entryOf(credential.name()).generation() == credential.generation();
   }
 
@@ -210,17 +225,12 @@ public final class CertificateAuthority {
 
   /** The same for many devices at once, among the credentials that it has signed so far. */
   public Preloads preloads() {
-    return new Preloads(key, issued.stream().filter(this::isCurrent).toList());
-  }
-
-  private boolean isCurrent(Credential credential) {
-    LedgerEntry entry = entryOf(credential.name());
-    return !entry.revoked() && entry.hasKeysOf(credential);
+    return new Preloads(key, ledger.issued().stream().filter(ledger::isCurrent).toList());
   }
 
   /** Voids a name that the ledger has, as {@link #revokeUnchecked} does. */
   public Revocation revoke(String name) {
-    if (!ledger.containsKey(Names.checkNode(name)) && !warrants.containsKey(name)) {
+    if (!ledger().containsKey(Names.checkNode(name)) && !warrants.containsKey(name)) {
       // A mistyped name would otherwise look like success, and leave the stolen device in.
       throw Refusals.unknownName(name);
     }
@@ -233,7 +243,7 @@ public final class CertificateAuthority {
    */
   public Revocation revokeUnchecked(String name) {
     Revocation revocation = signRevocation(name, Revocation.FOR_EVER, List.of());
-    ledger.put(name, entryOf(name).asRevoked());
+    ledger.put(name, entryOf(name).withRevoked(Revoked.FOR_EVER));
     return revocation;
   }
 
@@ -254,8 +264,10 @@ public final class CertificateAuthority {
     List<Warrant> given = new ArrayList<>();
     List<Warrant> bare = new ArrayList<>();
     for (String name : names) {
-      LedgerEntry entry = unrevoked(name);
-      if (ledger.containsKey(name)) {
+      LedgerEntry entry = ledger.unrevoked(name);
+      if (ledger.isLetIn(entry)) {
+        throw new IllegalArgumentException(Refusals.letIn(name));
+      } else if (ledger().containsKey(name)) {
         sofar.put(name, entry);
       }
       int used = Math.max(0, Math.max(entry.generation(), entry.reserved()));
@@ -292,13 +304,19 @@ public final class CertificateAuthority {
   public Kept keep(Warrant warrant, List<Credential> held) {
     requireNoDeputy();
     String name = warrant.name();
-    Credential latest = Collections.max(held, Credential.BY_RANK);
-    acknowledge(latest);
+    Credential brought = Collections.max(held, Credential.BY_RANK);
+    acknowledge(brought);
+    // The device's file stays as it was when a coordinator carries a later one to it.
+    Credential latest =
+        latestOf(name).filter(it -> it.isLaterOfSameDevice(brought)).orElse(brought);
+    held.forEach(ledger::requireUnrevoked);
     List<PublicKeys> spared = held.stream().map(Credential::keys).distinct().sorted().toList();
     Revocation end = signRevocation(name, warrant.lastGeneration(), spared);
     if (!end.covers(latest)) {
       return new Kept(end, latest);
     }
+    // The operator has vouched for this very credential.
+    ledger.put(name, entryOf(name).withUnsure(false));
     int last = Math.max(entryOf(name).generation(), endOfBlock(warrant.lastGeneration()));
     return new Kept(end, signAt(last + 1, name, latest.keys(), latest.grants()));
   }
@@ -310,7 +328,10 @@ public final class CertificateAuthority {
   public Optional<Revocation> keepIfIssuedSince(Warrant warrant) {
     requireNoDeputy();
     LedgerEntry entry = entryOf(warrant.name());
-    if (entry.revoked() || entry.generation() <= warrant.lastGeneration()) {
+    if (!entry.isInUse()
+        || entry.unsure()
+        || ledger.isLetIn(entry)
+        || entry.generation() <= warrant.lastGeneration()) {
       return Optional.empty();
     }
     List<PublicKeys> spared = entry.keys().stream().toList();
@@ -369,19 +390,12 @@ public final class CertificateAuthority {
   }
 
   private LedgerEntry entryOf(String name) {
-    return ledger.getOrDefault(name, UNUSED);
-  }
-
-  private LedgerEntry unrevoked(String name) {
-    if (entryOf(name).revoked()) {
-      throw Refusals.revoked(name, Refusals.nameAfter(name, ledger::containsKey));
-    }
-    return entryOf(name);
+    return ledger.entryOf(name);
   }
 
   /** Every name that has been issued, revoked, or given to a deputy. */
   public SortedMap<String, LedgerEntry> ledger() {
-    return Collections.unmodifiableSortedMap(ledger);
+    return ledger.entries();
   }
 
   Secret seed() {

@@ -113,6 +113,11 @@ public final class Credential {
     return grants.stream().filter(each -> !Names.coverAll(other.grants, List.of(each))).toList();
   }
 
+  /** That of the deputy that has signed it, if one has. */
+  Optional<Warrant> warrant() {
+    return Statement.CREDENTIAL.warrantIn(encoded);
+  }
+
   /** Credentials of one name and block are revoked together. */
   public int block() {
     return generation / BLOCK;

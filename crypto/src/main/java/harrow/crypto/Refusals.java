@@ -17,6 +17,26 @@ final class Refusals {
         name, instead);
   }
 
+  static IllegalArgumentException revokedKey(String name, String revokedAs) {
+    return name.equals(revokedAs)
+        ? of(
+            "that key of '%s' has been revoked, and is never signed again: move its directory away, and bring the file `credential` of the device that replaced it, or else choose a new name",
+            name)
+        : of(
+            "that key has been revoked under the name '%s', and is never signed again: make '%s' a new key",
+            revokedAs, name);
+  }
+
+  static String letIn(String name) {
+    return "a revoked key has been signed again as '%s', so whoever holds it is NOT shut out: run `harrow ca revoke CA_DIR %1$s`, announce that, and enrol the true device under a new name"
+        .formatted(name);
+  }
+
+  static String mayBeLetIn(String name, PublicKeys keys) {
+    return "'%s' was once revoked, and its key %s may be the revoked one. If `harrow ca show` prints another key at the true device, run `harrow ca revoke CA_DIR %1$s` and announce that; if the same, end this warning by `harrow ca request --same-key` there and `harrow ca sign` here"
+        .formatted(name, keys.fingerprint());
+  }
+
   static IllegalArgumentException anotherKey(String name) {
     return of(
         "'%s' has another key, and a name keeps its key: give this device a new name, and revoke '%1$s' if its device is gone",

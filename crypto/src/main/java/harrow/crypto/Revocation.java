@@ -153,8 +153,12 @@ public final class Revocation {
     return spared.stream().map(HexFormat.of()::formatHex).toList();
   }
 
+  public Revoked extent() {
+    return new Revoked(generation);
+  }
+
   public boolean covers(Credential credential) {
-    return credential.name().equals(name) && credential.generation() <= generation;
+    return credential.name().equals(name) && extent().covers(credential.generation());
   }
 
   public byte[] encode() {

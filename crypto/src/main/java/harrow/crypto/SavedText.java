@@ -17,6 +17,9 @@ import java.util.stream.IntStream;
 
 /** The one reader of files that people type, paste or save. */
 public final class SavedText {
+  /** Unicode's replacement character. */
+  public static final String UNREADABLE = "\uFFFD";
+
   /** Far more than anybody types, and little enough that a wrong file is refused at once. */
   private static final int MAX_BYTES = 16 << 20;
 
@@ -34,6 +37,25 @@ public final class SavedText {
   }
 
   static String read(Path file, int maxBytes) throws IOException {
+    ByteBuffer bytes = bytesOf(file, maxBytes);
+    try {
+      return inLines(UTF_8.newDecoder().decode(bytes));
+    } catch (CharacterCodingException e) {
+      long line =
+          1 + IntStream.range(0, bytes.position()).filter(i -> bytes.get(i) == '\n').count();
+      throw new IOException(file + " is not UTF-8 text at line " + line + ": save it as UTF-8", e);
+    }
+  }
+
+  /**
+   * The same for a file of which only parts are used. What is not UTF-8 becomes {@link
+   * #UNREADABLE}, which the caller must refuse in those parts.
+   */
+  public static String readMarkingUnreadable(Path file) throws IOException {
+    return inLines(UTF_8.decode(bytesOf(file, MAX_BYTES)));
+  }
+
+  private static ByteBuffer bytesOf(Path file, int maxBytes) throws IOException {
     ByteBuffer bytes;
     try (InputStream in = Files.newInputStream(file)) {
       bytes = ByteBuffer.wrap(in.readNBytes(maxBytes + 1));
@@ -43,15 +65,12 @@ public final class SavedText {
     if (bytes.limit() > maxBytes) {
       throw new IOException(file + " is too large: the limit is " + (maxBytes >> 10) + " KiB");
     }
-    try {
-      String text = UTF_8.newDecoder().decode(bytes).toString();
-      // Files that were joined with cat have a mark at the start of each part.
-      return text.replaceAll("\r\n?", "\n").replaceAll("(?m)^\uFEFF+", "");
-    } catch (CharacterCodingException e) {
-      long line =
-          1 + IntStream.range(0, bytes.position()).filter(i -> bytes.get(i) == '\n').count();
-      throw new IOException(file + " is not UTF-8 text at line " + line + ": save it as UTF-8", e);
-    }
+    return bytes;
+  }
+
+  private static String inLines(CharSequence text) {
+    // Files that were joined with cat have a mark at the start of each part.
+    return text.toString().replaceAll("\r\n?", "\n").replaceAll("(?m)^\uFEFF+", "");
   }
 
   /**

@@ -16,6 +16,9 @@ public final class Warrant {
   /** Keeps a deputy's revocation under 512 bytes. */
   private static final int MAX_GRANT_BYTES = 200;
 
+  /** An earlier version took generations from its clock, from this one on. */
+  private static final int FIRST_BY_CLOCK = 25_000_000;
+
   final byte[] encoded;
   final byte[] deputyKey;
 
@@ -70,6 +73,11 @@ public final class Warrant {
   /** The end of its last whole block. Its end must void all that widens a credential too (G11). */
   int lastUsable() {
     return (lastGeneration + 1) / Credential.BLOCK * Credential.BLOCK - 1;
+  }
+
+  /** Whether its deputy may have revoked the name only up to a generation, and issued it again. */
+  boolean mayBeOfEarlierVersion() {
+    return lastGeneration >= FIRST_BY_CLOCK || lastGeneration == lastUsable();
   }
 
   boolean allows(String device, int generation, List<String> wanted) {

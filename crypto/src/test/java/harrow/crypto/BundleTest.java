@@ -47,7 +47,7 @@ class BundleTest {
     ca.revoke("ben");
     // An earlier version gave a revoked name to a new key.
     PublicKeys next = DeviceKey.create(Entropy.system()).publicKeys();
-    Credential replacement = ca.signAt(Credential.BLOCK, "ben", next, List.of("ops"));
+    Credential replacement = ca.signUnchecked(Credential.BLOCK, "ben", next, List.of("ops"));
     issue("cy", "ops");
     ca.revoke("cy");
 

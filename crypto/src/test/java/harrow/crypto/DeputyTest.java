@@ -113,7 +113,7 @@ class DeputyTest {
   void andWhatALaterDeputyOrAnEarlierVersionSigns() {
     var second = ca.appoint(List.of("cho"), List.of("ops-*"), entropy);
     Credential next = second.issue("cho", List.of("ops-1"), entropy).credential();
-    Credential beyond = ca.signAt(5000, "cho", next.keys(), List.of("ops-1"));
+    Credential beyond = ca.signUnchecked(5000, "cho", next.keys(), List.of("ops-1"));
 
     Revocation taken = authority.checkRevocation(deputy.revoke("cho").encode()).orElseThrow();
 

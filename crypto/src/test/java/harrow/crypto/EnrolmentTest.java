@@ -85,7 +85,7 @@ class EnrolmentTest {
     CertificateAuthority backup = new CertificateAuthority(ca.seed(), ca.ledger());
     Credential renewed = ca.signAgain("ann", List.of("more"));
     // The highest that an earlier version could give a replacement.
-    Credential replacement = ca.signAt(900_000_100, "ann", renewed.keys(), List.of());
+    Credential replacement = ca.signUnchecked(900_000_100, "ann", renewed.keys(), List.of());
 
     assertThat(renewed.generation()).isGreaterThan(ann.credential().generation());
     assertThat(List.of(renewed, replacement)).allMatch(backup.revoke("ann")::covers);

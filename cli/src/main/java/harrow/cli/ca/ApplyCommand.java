@@ -103,9 +103,9 @@ final class ApplyCommand implements Callable<Integer> {
   private List<Change> plan(RosterFile roster, CertificateAuthority ca) throws IOException {
     SortedMap<Integer, String> problems = new TreeMap<>(roster.problems());
     List<Change> changes = new ArrayList<>();
-    FleetPlan fleet = new FleetPlan(roster.rows(), ca);
+    FleetPlan fleet = new FleetPlan(roster.rows(), new EarlierRuns(roster.rows(), ca, out));
     Chore chore = new Chore("rows checked", roster.rows().size(), err());
-    for (RosterFile.Row row : roster.rows()) {
+    for (RosterFile.Row row : fleet.rows()) {
       try {
         changes.add(Change.of(row, fleet, ca, out));
       } catch (IllegalArgumentException | IOException e) {

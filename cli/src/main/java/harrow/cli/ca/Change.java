@@ -44,6 +44,7 @@ record Change(
   static Change of(RosterFile.Row row, FleetPlan fleet, CertificateAuthority ca, Path out)
       throws IOException {
     String name = row.name();
+    fleet.requirePlace(row);
     List<String> grants = fleet.grantsOf(row);
     Path home = out.resolve(name);
     if (Files.exists(home) && !Files.isDirectory(home)) {
@@ -88,20 +89,12 @@ record Change(
   }
 
   private static Optional<byte[]> unlessIn(Path file, Optional<FleetList> list) throws IOException {
-    Optional<byte[]> wanted = list.map(it -> after(file, it).text().getBytes(UTF_8));
+    Optional<byte[]> wanted = list.map(it -> it.text().getBytes(UTF_8));
     boolean isThere =
         wanted.isPresent()
             && Files.exists(file)
             && Arrays.equals(wanted.get(), Files.readAllBytes(file));
     return isThere ? Optional.empty() : wanted;
-  }
-
-  private static FleetList after(Path earlier, FleetList list) {
-    try {
-      return list.after(FleetList.read(earlier));
-    } catch (IOException absentOrDamaged) {
-      return list;
-    }
   }
 
   String name() {

@@ -69,13 +69,11 @@ final class DeputyEnd {
   }
 
   /** Returns a statement for each name of the deputies, and writes nothing. */
-  List<Revocation> sign(OpenAuthority open, Path directory, Path out, PrintWriter err)
-      throws IOException {
+  List<Revocation> sign(CertificateAuthority ca, Path directory, Path out) throws IOException {
     if (!isWanted()) {
       return List.of();
     }
-    open.recallIssued(err);
-    CertificateAuthority ca = open.ca();
+
     Map<String, Warrant> warrants = warrantsOf(ca, directory);
     for (String name : lost) {
       requireAmong(warrants.keySet(), name);
@@ -112,14 +110,22 @@ final class DeputyEnd {
 
   /**
    * An operator who lists some names may have forgotten one. And if a later deputy has the name,
-   * only the operator knows whether its device is lost, or goes on under that deputy.
+   * only the operator knows whether its device is lost, or goes on under that deputy. So it is if
+   * an earlier version may have revoked its key.
    */
   private boolean isLostByDefault(CertificateAuthority ca, Warrant warrant) {
-    return lost.isEmpty() && devices.isEmpty() && !ca.hasAppointedSince(warrant);
+    return lost.isEmpty()
+        && devices.isEmpty()
+        && !ca.hasAppointedSince(warrant)
+        && !isUnsure(ca, warrant.name());
+  }
+
+  private static boolean isUnsure(CertificateAuthority ca, String name) {
+    return ca.ledger().get(name) instanceof LedgerEntry entry && entry.unsure();
   }
 
   private static boolean isRevoked(CertificateAuthority ca, String name) {
-    return ca.ledger().get(name) instanceof LedgerEntry entry && entry.revoked();
+    return ca.ledger().get(name) instanceof LedgerEntry entry && entry.revoked().coversAll();
   }
 
   private Map<String, Warrant> warrantsOf(CertificateAuthority ca, Path directory)
@@ -157,6 +163,10 @@ final class DeputyEnd {
   private static Credential remembered(CertificateAuthority ca, String name) throws IOException {
     if (isRevoked(ca, name)) {
       throw new IOException("'" + name + "' has been revoked, and cannot be kept");
+    } else if (isUnsure(ca, name)) {
+      throw new IOException(
+          "an earlier version may have replaced the key that this authority has for '%s': copy the file `credential` from the device itself, and give --keep its path"
+              .formatted(name));
     }
     return ca.latestOf(name)
         .orElseThrow(() ->

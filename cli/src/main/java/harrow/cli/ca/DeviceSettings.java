@@ -2,6 +2,7 @@ package harrow.cli.ca;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import harrow.crypto.Credential;
@@ -11,9 +12,9 @@ import harrow.node.settings.ConfigFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * The settings in a device's {@code harrow.toml}. They are only ever laid over those that a file
@@ -67,9 +68,19 @@ record DeviceSettings(ObjectNode table) {
   }
 
   List<String> groups() {
-    List<String> groups = new ArrayList<>();
-    table.path("groups").forEach(group -> groups.add(group.asText()));
-    return groups;
+    return texts("groups");
+  }
+
+  /** Empty if they say nothing of it. */
+  Optional<EarlierRuns.Place> place() {
+    String site = table.path("site").asText();
+    return Optional.of(
+            new EarlierRuns.Place(site, table.path("fleet").asText(), texts("coordinators")))
+        .filter(_ -> table.has("site") || table.has("fleet"));
+  }
+
+  private List<String> texts(String setting) {
+    return table.path(setting).valueStream().map(JsonNode::asText).toList();
   }
 
   /** A node does not start if it is to stay in a group that it is not granted. */

@@ -1,8 +1,7 @@
 package harrow.cli.ca;
 
+import harrow.cli.ca.EarlierRuns.Place;
 import harrow.cli.front.Words;
-import harrow.crypto.CertificateAuthority;
-import harrow.crypto.Credential;
 import harrow.node.fleet.FleetList;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -26,19 +25,53 @@ final class FleetPlan {
   private static final int MOST_SITE_CHARS = 40;
 
   private final List<RosterFile.Row> rows;
-  private final CertificateAuthority ca;
+  private final EarlierRuns earlier;
+  private final Map<String, Place> before = new HashMap<>();
   private final Map<String, String> groupByDevice = new HashMap<>();
   private final Map<String, Integer> members = new HashMap<>();
   private final Map<String, List<FleetList.Device>> byCoordinator = new LinkedHashMap<>();
 
-  FleetPlan(List<RosterFile.Row> rows, CertificateAuthority ca) {
-    this.rows = rows;
-    this.ca = ca;
+  FleetPlan(List<RosterFile.Row> given, EarlierRuns earlier) {
+    this.earlier = earlier;
+    given.forEach(row -> earlier.placeOf(row.name()).ifPresent(it -> before.put(row.name(), it)));
+    rows = given.stream().map(this::completed).toList();
     // A device keeps its group, so that a new row changes no other device's directory.
     managed().forEach(row -> earlierGroupOf(row).ifPresent(group -> place(row, group)));
     managed()
         .filter(row -> !groupByDevice.containsKey(row.name()))
         .forEach(row -> place(row, firstWithRoom(stemOf(siteOf(row)))));
+  }
+
+  /** The roster's rows, with what each device had in the place of a column that is absent. */
+  List<RosterFile.Row> rows() {
+    return rows;
+  }
+
+  private RosterFile.Row completed(RosterFile.Row row) {
+    Optional<Place> place = Optional.ofNullable(before.get(row.name()));
+    return new RosterFile.Row(
+        row.line(),
+        row.name(),
+        row.grants(),
+        row.join(),
+        row.site().or(() -> place.map(Place::site).filter(it -> !it.isEmpty())),
+        row.peers(),
+        row.coordinators().or(() -> place.map(Place::coordinators).filter(it -> !it.isEmpty())));
+  }
+
+  /** Throws if the device is in a fleet, and neither the row nor an earlier run says where. */
+  void requirePlace(RosterFile.Row row) {
+    boolean needsSite = row.site().isEmpty() && groupOf(row.name()).isPresent();
+    if (before.containsKey(row.name()) || (row.coordinators().isPresent() && !needsSite)) {
+      return;
+    }
+    for (String group : earlier.fleetsOf(row.name())) {
+      if (!grantsOf(row).contains(group)) {
+        throw new IllegalArgumentException(
+            "%s reports in %s, and its settings are not under --out: give the roster a column `%s`"
+                .formatted(row.name(), group, needsSite ? "site" : "coordinators"));
+      }
+    }
   }
 
   Optional<String> groupOf(String device) {
@@ -49,7 +82,7 @@ final class FleetPlan {
   Optional<FleetList> listOf(String device) {
     return Optional.ofNullable(byCoordinator.get(device))
         .map(all -> all.stream().sorted(Comparator.comparing(FleetList.Device::name)).toList())
-        .map(FleetList::new);
+        .map(all -> new FleetList(all).after(earlier.listOf(device)));
   }
 
   /** The row's own, and those that its part in the fleet takes. */
@@ -92,13 +125,20 @@ final class FleetPlan {
     for (String coordinator : row.coordinators().orElseThrow()) {
       byCoordinator
           .computeIfAbsent(coordinator, _ -> new ArrayList<>())
-          .add(new FleetList.Device(row.name(), siteOf(row), group));
+          .add(
+              new FleetList.Device(
+                  row.name(), siteOf(row), group, earlier.everyFleetOf(row.name())));
     }
   }
 
   private Optional<String> earlierGroupOf(RosterFile.Row row) {
+    if (before.get(row.name()) instanceof Place place
+        && place.site().equals(siteOf(row))
+        && !place.fleet().isEmpty()) {
+      return Optional.of(place.fleet());
+    }
     String stem = stemOf(siteOf(row));
-    return ca.latestOf(row.name()).map(Credential::grants).orElse(List.of()).stream()
+    return earlier.fleetsOf(row.name()).stream()
         .filter(it -> it.startsWith(stem) && it.substring(stem.length()).matches("(\\.[0-9]+)?"))
         .findFirst();
   }

@@ -3,6 +3,7 @@ package harrow.cli.ca;
 import static harrow.crypto.CredentialFiles.AUTHORITY;
 import static harrow.crypto.CredentialFiles.CREDENTIAL;
 import static harrow.crypto.CredentialFiles.DEVICE_KEY;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import harrow.crypto.BundleFiles;
 import harrow.crypto.Credential;
@@ -12,6 +13,7 @@ import harrow.crypto.Identity;
 import harrow.crypto.Inheritance;
 import harrow.crypto.Pass;
 import harrow.crypto.TextFiles;
+import harrow.node.fleet.FleetList;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -71,13 +73,17 @@ final class InstallCommand implements Callable<Integer> {
     Identity identity = check(target);
     settings.requireGranted(identity.credential(), file);
 
+    Path listFile = source.resolve(DeviceSettings.FLEET_LIST);
+    Optional<FleetList> list =
+        Files.exists(listFile) ? Optional.of(FleetList.read(listFile)) : Optional.empty();
+
     copyCredentials(target, owner);
     PrintWriter say = spec.commandLine().getOut();
     say.println("installed the credentials of " + identity.name() + " in " + target);
-    Path list = source.resolve(DeviceSettings.FLEET_LIST);
-    if (Files.exists(list)) {
-      TextFiles.writePublic(
-          file.resolveSibling(DeviceSettings.FLEET_LIST), Files.readAllBytes(list));
+    if (list.isPresent()) {
+      Path installed = file.resolveSibling(DeviceSettings.FLEET_LIST);
+      FleetList whole = list.get().after(FleetList.readOrNone(installed));
+      TextFiles.writePublic(installed, whole.text().getBytes(UTF_8));
     }
     if (!settings.equals(earlier)) {
       if (Files.exists(file)) {

@@ -58,7 +58,10 @@ final class OpenAuthority implements AutoCloseable {
     CredentialFiles.saveLedger(directory, ca);
   }
 
-  /** Reads the credentials that it keeps. It comes before anything is signed. */
+  /**
+   * Reads the credentials that it keeps, and warns of any revoked key that they let in. It comes
+   * before anything is signed.
+   */
   void recallIssued(PrintWriter err) {
     try {
       if (!ca.isDeputy()) {
@@ -70,6 +73,7 @@ final class OpenAuthority implements AutoCloseable {
               + e.getMessage()
               + "; it is begun afresh, and new devices will fetch the earlier credentials from their peers");
     }
+    ca.breaches().forEach(each -> err.println("warning: " + each));
   }
 
   /** Adds what has been issued since it was opened to the credentials that it has recalled. */

@@ -102,7 +102,8 @@ final class RevokeCommand implements Callable<Integer> {
         String name = CredentialFiles.loadCredential(file, ca.authority()).name();
         revoked.put(name, ca.revokeUnchecked(name));
       }
-      List<Revocation> ends = deputyEnd.sign(open, directory, out, spec.commandLine().getErr());
+      open.recallIssued(spec.commandLine().getErr());
+      List<Revocation> ends = deputyEnd.sign(ca, directory, out);
       ends.forEach(each -> revoked.put(each.name(), each));
       open.saveLedger();
       deputyEnd.handOut(open, out, spec.commandLine().getOut());

@@ -14,10 +14,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
@@ -34,7 +36,18 @@ final class RosterFile {
       Optional<List<String>> peers,
       Optional<List<String>> coordinators) {}
 
-  private record Cells(int line, List<String> texts) {}
+  /**
+   * A row as it stands in the file. It is {@code joined} if quotation marks took in other cells.
+   */
+  private record Cells(int line, List<String> texts, boolean joined) {
+    List<String> folded() {
+      return texts.stream().map(RosterFile::fold).toList();
+    }
+
+    boolean isHeader() {
+      return folded().containsAll(List.of("name", "groups"));
+    }
+  }
 
   private static final List<String> COLUMNS =
       List.of("name", "groups", "join", "site", "peers", "coordinators");
@@ -44,25 +57,26 @@ final class RosterFile {
   /** No name or address has a comma or a semicolon, so those can only be meant to part items. */
   private static final Pattern BETWEEN_ITEMS = Pattern.compile("[ ,;]+");
 
-  private final List<String> header;
+  private final Set<String> unknownColumns = new LinkedHashSet<>();
   private final List<Row> rows = new ArrayList<>();
   private final SortedMap<Integer, String> problems = new TreeMap<>();
   private final Map<String, Row> byFoldedName = new HashMap<>();
 
-  private RosterFile(List<String> header) {
-    this.header = header;
-  }
+  /** Sheets that were pasted together each have their own. */
+  private List<String> header = List.of();
+
+  private RosterFile() {}
 
   static RosterFile read(Path file) throws IOException {
-    String text = SavedText.read(file);
+    String text = SavedText.readMarkingUnreadable(file);
     for (char separator : SEPARATORS.toCharArray()) {
       List<Cells> table = new ArrayList<>();
       Optional<Integer> unreadable = split(text, separator, table);
       for (int at = 0; at < table.size(); at++) {
-        List<String> header = table.get(at).texts().stream().map(RosterFile::fold).toList();
-        if (header.contains("name") && header.contains("groups")) {
-          RosterFile roster = new RosterFile(header);
-          roster.take(table.subList(0, at), table.get(at), table.subList(at + 1, table.size()));
+        if (table.get(at).isHeader()) {
+          RosterFile roster = new RosterFile();
+          roster.checkTitle(table.subList(0, at), table.get(at));
+          table.subList(at, table.size()).forEach(roster::take);
           unreadable.ifPresent(line ->
               roster.problems.put(line, "a quotation mark is out of place, or is never closed"));
           return roster;
@@ -70,7 +84,9 @@ final class RosterFile {
       }
     }
     throw new IOException(
-        file + " has no header: begin it with a row such as " + String.join(",", COLUMNS));
+        file
+            + " has no header, or is in another encoding: save it as UTF-8 CSV, and begin it with a row such as "
+            + String.join(",", COLUMNS));
   }
 
   /** The rows that have no problem. */
@@ -84,7 +100,7 @@ final class RosterFile {
   }
 
   List<String> unknownColumns() {
-    return header.stream().filter(each -> !each.isEmpty() && !COLUMNS.contains(each)).toList();
+    return List.copyOf(unknownColumns);
   }
 
   /** Adds the rows that are not empty, and returns the line of one that ended the reading. */
@@ -97,12 +113,14 @@ final class RosterFile {
       while (parser.nextToken() == JsonToken.START_ARRAY) {
         List<String> texts = new ArrayList<>();
         int breaks = 0;
+        boolean joined = false;
         while (parser.nextToken() == JsonToken.VALUE_STRING) {
+          joined |= hasTakenIn(parser.getText(), separator, texts.size());
           breaks += (int) parser.getText().chars().filter(c -> c == '\n').count();
           texts.add(SPACES.matcher(parser.getText()).replaceAll(" ").strip());
         }
         if (texts.stream().anyMatch(each -> !each.isEmpty())) {
-          table.add(new Cells(line, texts));
+          table.add(new Cells(line, texts, joined));
         }
         line += 1 + breaks;
       }
@@ -112,7 +130,19 @@ final class RosterFile {
     }
   }
 
-  private void take(List<Cells> above, Cells heading, List<Cells> below) {
+  /**
+   * Whether a cell in that column is what lay between two quotation marks that were typed for their
+   * own sake, as for ditto or inches: it begins where a cell would end, or ends in a row's start.
+   */
+  private static boolean hasTakenIn(String cell, char separator, int column) {
+    String lastLine = cell.substring(cell.lastIndexOf('\n') + 1);
+    return cell.matches("(?s) *(" + separator + "|\n.*" + separator + ").*")
+        || (cell.contains("\n")
+            && column > 1
+            && lastLine.matches("([^%s]*%1$s(?! )){%d}[^%1$s]*".formatted(separator, column)));
+  }
+
+  private void checkTitle(List<Cells> above, Cells heading) {
     for (Cells cells : above) {
       // A title has one cell. Sorting a sheet can put a device here, which must not go unnoticed.
       if (cells.texts().stream().filter(each -> !each.isEmpty()).count() > 1) {
@@ -120,23 +150,58 @@ final class RosterFile {
             cells.line(), "only a title may stand above the header, in line " + heading.line());
       }
     }
-    for (String column : COLUMNS) {
-      if (Collections.frequency(header, column) > 1) {
-        problems.put(heading.line(), "there are two columns '" + column + "'");
+  }
+
+  private void take(Cells cells) {
+    try {
+      if (cells.joined()) {
+        throw new IllegalArgumentException(
+            "a quotation mark takes in the cells up to the next one: write out what a ditto mark stands for");
+      } else if (cells.isHeader()) {
+        takeHeader(cells);
+      } else {
+        rows.add(unique(rowOf(cells)));
       }
+    } catch (IllegalArgumentException | IOException e) {
+      problems.put(cells.line(), String.valueOf(e.getMessage()));
     }
-    for (Cells cells : below) {
-      try {
-        if (!cells.texts().equals(heading.texts())) {
-          rows.add(unique(rowOf(cells)));
-        }
-      } catch (IllegalArgumentException | IOException e) {
-        problems.put(cells.line(), String.valueOf(e.getMessage()));
+  }
+
+  private void takeHeader(Cells cells) {
+    header = cells.folded();
+    for (String heading : header) {
+      if (COLUMNS.contains(heading) && Collections.frequency(header, heading) > 1) {
+        throw new IllegalArgumentException("there are two columns '" + heading + "'");
+      } else if (COLUMNS.contains(heading.replace(SavedText.UNREADABLE, "").strip())) {
+        requireReadable(heading, "a heading");
+      } else if (!heading.isEmpty()) {
+        unknownColumns.add(heading);
       }
     }
   }
 
+  private static String requireReadable(String text, String what) {
+    if (text.contains(SavedText.UNREADABLE)) {
+      throw new IllegalArgumentException(
+          what + " is not UTF-8 text: save the file as CSV in UTF-8");
+    }
+    return text;
+  }
+
+  /** A header whose {@code name} or {@code groups} is mistyped must not be enrolled either. */
+  private boolean looksLikeHeader(Cells cells) {
+    List<String> headings = cells.folded().stream().filter(COLUMNS::contains).distinct().toList();
+    return headings.contains("name")
+        ? headings.size() > 1
+            || cell(cells, "name").map(RosterFile::fold).equals(Optional.of("name"))
+        : headings.size() > 1 && headings.contains("groups");
+  }
+
   private Row rowOf(Cells cells) throws IOException {
+    if (looksLikeHeader(cells)) {
+      throw new IllegalArgumentException(
+          "this looks like a header, but one needs the columns 'name' and 'groups'");
+    }
     for (int at = 0; at < cells.texts().size(); at++) {
       if (!cells.texts().get(at).isEmpty() && (at >= header.size() || header.get(at).isEmpty())) {
         throw new IllegalArgumentException(
@@ -185,7 +250,10 @@ final class RosterFile {
     int at = header.indexOf(column);
     return at < 0
         ? Optional.empty()
-        : Optional.of(at < cells.texts().size() ? cells.texts().get(at) : "");
+        : Optional.of(
+            at < cells.texts().size()
+                ? requireReadable(cells.texts().get(at), "the cell under '" + column + "'")
+                : "");
   }
 
   private Optional<List<String>> items(Cells cells, String column) {

@@ -4,9 +4,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import harrow.cli.front.Json;
 import harrow.crypto.Authority;
+import harrow.crypto.BundleFiles;
 import harrow.crypto.Credential;
+import harrow.crypto.CredentialException;
 import harrow.crypto.CredentialFiles;
 import harrow.crypto.KeyRequest;
+import harrow.crypto.Ledger;
 import harrow.crypto.Revocation;
 import harrow.crypto.Warrant;
 import harrow.crypto.WarrantFiles;
@@ -130,6 +133,7 @@ final class ShowCommand implements Callable<Integer> {
         CredentialFiles.isLocked(path)
             ? CredentialFiles.loadAuthority(path)
             : CredentialFiles.loadCa(path).authority();
+    warnOfBreaches(authority);
     if (!holds(WarrantFiles.OWN)) {
       return new OfAuthority(
           "authority", authority.fingerprint(), names(false), names(true), deputies(authority));
@@ -142,6 +146,17 @@ final class ShowCommand implements Callable<Integer> {
         warrants.stream().map(Warrant::name).toList(),
         names(false),
         names(true));
+  }
+
+  private void warnOfBreaches(Authority authority) throws IOException {
+    PrintWriter err = spec.commandLine().getErr();
+    Ledger ledger = new Ledger(CredentialFiles.loadLedger(path));
+    try {
+      ledger.recall(BundleFiles.load(path.resolve(BundleFiles.ISSUED), authority));
+    } catch (CredentialException e) {
+      err.println("warning: " + e.getMessage());
+    }
+    ledger.breaches().forEach(each -> err.println("warning: " + each));
   }
 
   private List<Appointed> deputies(Authority authority) throws IOException {
@@ -211,7 +226,7 @@ final class ShowCommand implements Callable<Integer> {
 
   private List<String> names(boolean revoked) throws IOException {
     return CredentialFiles.loadLedger(path).entrySet().stream()
-        .filter(entry -> entry.getValue().revoked() == revoked)
+        .filter(entry -> entry.getValue().revoked().coversAll() == revoked)
         .map(Map.Entry::getKey)
         .toList();
   }

@@ -4,6 +4,7 @@ import harrow.cli.front.NodeOption;
 import harrow.cli.front.Words;
 import harrow.client.Client;
 import harrow.client.Status;
+import harrow.crypto.Revoked;
 import harrow.node.fleet.FleetList;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -74,7 +75,11 @@ final class Desk {
     }
   }
 
+  /**
+   * A device that may have a later credential is never skipped, though this node has yet to see
+   * that.
+   */
   static boolean isRevoked(Status status, String device) {
-    return status.revokedUpTo().containsKey(device) && !status.reissued().containsKey(device);
+    return Revoked.of(status.revokedUpTo(), device).coversAll();
   }
 }

@@ -21,8 +21,9 @@ public final class EarlierAuthority {
   public static Identity issue(
       CertificateAuthority ca, String name, List<String> grants, DeviceKey key) {
     LedgerEntry entry = entryOf(ca, name);
-    int last = entry.revoked() ? endOfBlock(lastOf(entry)) : lastOf(entry);
-    Credential credential = ca.signAt(last + 1, name, key.publicKeys(), grants);
+    int last = entry.revoked().coversAll() ? endOfBlock(lastOf(entry)) : lastOf(entry);
+
+    Credential credential = ca.signUnchecked(last + 1, name, key.publicKeys(), grants);
     return new Identity(key, credential, ca.authority(), ca.passFor(credential));
   }
 

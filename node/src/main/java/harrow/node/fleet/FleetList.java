@@ -26,7 +26,8 @@ public record FleetList(List<Device> devices) {
     }
 
     private Device after(Device earlier) {
-      Stream<String> all = Stream.concat(earlier.former.stream(), Stream.of(earlier.fleet));
+      Stream<String> all =
+          Stream.of(earlier.former, List.of(earlier.fleet), former).flatMap(List::stream);
       return new Device(name, site, fleet, all.filter(it -> !it.equals(fleet)).distinct().toList());
     }
   }
@@ -44,6 +45,15 @@ public record FleetList(List<Device> devices) {
       return new FleetList(rows.valueStream().map(FleetList::deviceIn).toList());
     } catch (IllegalArgumentException e) {
       throw new IOException(file + " is damaged: " + e.getMessage(), e);
+    }
+  }
+
+  /** The same, but empty if the file is absent or damaged. */
+  public static FleetList readOrNone(Path file) {
+    try {
+      return read(file);
+    } catch (IOException absentOrDamaged) {
+      return new FleetList(List.of());
     }
   }
 

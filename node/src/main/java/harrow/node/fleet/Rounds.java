@@ -4,6 +4,7 @@ import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.station.Agenda.SECOND;
 import static harrow.protocol.station.Promised.HEAL_US;
 
+import harrow.crypto.Revoked;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -152,6 +153,7 @@ final class Rounds {
         .instructions()
         .filter(given -> homes.getOrDefault(given.instruction().device(), group).equals(group))
         .anyMatch(given ->
-            !revoked.containsKey(given.instruction().device()) && board.answerTo(given).isEmpty());
+            !Revoked.of(revoked, given.instruction().device()).coversAll()
+                && board.answerTo(given).isEmpty());
   }
 }

@@ -117,12 +117,12 @@ public final class Revocations {
 
   /** Whether the device that had that credential is out for good, and not just issued again. */
   public boolean isLost(String name, int generation) {
-    return losses.get(name) instanceof Revocation loss && generation <= loss.generation();
+    return losses.get(name) instanceof Revocation loss && loss.extent().covers(generation);
   }
 
   public boolean covers(String name, int generation) {
     Revocation revocation = byName.get(name);
-    return revocation != null && generation <= revocation.generation();
+    return revocation != null && revocation.extent().covers(generation);
   }
 
   public List<byte[]> statements() {
