@@ -6,6 +6,7 @@ import harrow.protocol.api.Bulk;
 import harrow.protocol.api.Neighbour;
 import harrow.protocol.congestion.Budget;
 import harrow.protocol.frame.StoreFrame;
+import harrow.protocol.link.Background;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
 import harrow.protocol.station.Station;
@@ -17,11 +18,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
-/** Queues the exchange's pieces, and sends them when their links have room to spare (X5). */
+/** Queues the exchange's pieces, and sends them as their links have room (X5). */
 final class Lanes {
   /** The uplink's budget refills without any packet arriving, so a waiting piece needs a timer. */
   private static final long RETRY_US = 10 * MS;
@@ -37,12 +39,21 @@ final class Lanes {
 
   private static final int MAX_NODE_PIECES = 8 << 10;
 
+  /** Topics go in their order, but the later ones take turns at one piece in so many. */
+  private static final int TURN_PIECES = 4;
+
   /** One neighbour in one group. */
   final class Lane {
     final Neighbour neighbour;
     private final String group;
     private final Link link;
     private final NavigableMap<Integer, ArrayDeque<byte[]>> byTopic = new TreeMap<>();
+
+    /** How many pieces have gone while several topics waited. */
+    private long contested;
+
+    /** The topic that last had a turn out of order. */
+    private int lastTurn;
 
     /** Whether it came by a detour of its own, and so stays without being in the tree. */
     boolean guest;
@@ -69,6 +80,24 @@ final class Lanes {
       }
       busy.add(this);
       station.agenda.soon();
+    }
+
+    private byte[] take() {
+      int topic = byTopic.firstKey();
+      if (byTopic.size() > 1 && ++contested % TURN_PIECES == 0) {
+        topic =
+            byTopic.higherKey(Math.max(topic, lastTurn)) instanceof Integer next
+                ? next
+                : Objects.requireNonNull(byTopic.higherKey(topic));
+        lastTurn = topic;
+      }
+      ArrayDeque<byte[]> pieces = Objects.requireNonNull(byTopic.get(topic));
+      byte[] piece = pieces.remove();
+      if (pieces.isEmpty()) {
+        byTopic.remove(topic);
+      }
+      count(-1);
+      return piece;
     }
 
     void withdraw(int topic) {
@@ -156,29 +185,22 @@ final class Lanes {
       var _ = station.agenda.due(station.nowUs() + RETRY_US);
       return false;
     }
-    ArrayDeque<byte[]> first = lane.byTopic.firstEntry().getValue();
-    byte[] piece = first.remove();
-    lane.count(-1);
+    byte[] piece = lane.take();
     new StoreFrame(lane.group, piece).sendTo(link);
+    link.onSent(Background.STORE, piece.length);
     if (link.isFar()) {
       paces
           .computeIfAbsent(link, _ -> new Scavenger(rateTo(link)))
           .spend(station.nowUs(), piece.length, 3 * RETRY_US, link.minRttUs(), link.queueUs());
-    }
-    if (first.isEmpty()) {
-      lane.byTopic.pollFirstEntry();
     }
     turn = station.pick(Integer.MAX_VALUE);
     return true;
   }
 
   private boolean hasRoom(Link link) {
-    if (link.room() <= 0 || link.isClaimed() || link.isDown()) {
-      return false;
-    }
-    return !link.isFar()
-        || (!links.budget().isFull()
-            && (!(paces.get(link) instanceof Scavenger pace) || pace.allows(station.nowUs())));
+    return (!(link.isFar() && paces.get(link) instanceof Scavenger pace)
+            || pace.allows(station.nowUs()))
+        && link.hasRoomFor(Background.STORE);
   }
 
   private Neighbour.Way wayOf(Link link) {

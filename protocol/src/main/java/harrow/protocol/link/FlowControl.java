@@ -50,6 +50,12 @@ final class FlowControl {
   }
 
   int room(@Nullable String group, boolean hurried) {
+    long room = roomOnLink(group, hurried);
+    return (int) Math.max(0, link.isFar() ? Math.min(room, uplink.budget.room()) : room);
+  }
+
+  /** The same, whatever the other links leave of the uplink. */
+  long roomOnLink(@Nullable String group, boolean hurried) {
     Stream stream = link.stream();
     if (stream.fillsPeersHold() || deferredBytes(group) > 0) {
       return 0;
@@ -65,7 +71,12 @@ final class FlowControl {
       // Other groups would take the room as it comes. One batch follows each of theirs.
       room = Math.max(room, 1);
     }
-    return (int) Math.max(0, link.isFar() ? Math.min(room, uplink.budget.room()) : room);
+    return room;
+  }
+
+  /** Whether a frame may go beyond that room at all. */
+  boolean takesMessages(@Nullable String group) {
+    return !isFlooded(group) && deferredBytes(group) == 0;
   }
 
   void hurry() {
@@ -74,8 +85,7 @@ final class FlowControl {
   }
 
   boolean hasRoomForUrgent(@Nullable String group, boolean hurried) {
-    return !isFlooded(group)
-        && deferredBytes(group) == 0
+    return takesMessages(group)
         && (room(group, hurried) > 0 || link.stream().messagesOut.queuedBytes() < URGENT_BYTES);
   }
 

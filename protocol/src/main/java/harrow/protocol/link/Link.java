@@ -50,6 +50,7 @@ public final class Link implements Channel {
   private final Links links;
   private final Agenda agenda;
   private final FlowControl flow;
+  private final BackgroundGate background;
   private final SendQueue queue;
   private Stream stream = new Stream(0);
 
@@ -85,6 +86,7 @@ public final class Link implements Channel {
     sender = new Sender(links.station, links.uplink, path, watch, links.scratch);
     prober = new Prober(links, this, sessions, reachability, watch, sender);
     flow = new FlowControl(this, agenda, links.uplink, path, sender);
+    background = new BackgroundGate(this, flow, links);
     queue = new SendQueue(links, this, flow, sender);
     receiver = new Receiver(links, this);
     poller = new Poller(links, this);
@@ -170,6 +172,16 @@ public final class Link implements Channel {
   /** O14: urgent messages may be queued a little beyond that, whatever else fills the uplink. */
   public boolean hasRoomForUrgent(boolean hurried) {
     return flow.hasRoomForUrgent(links.actingFor, hurried);
+  }
+
+  /** L21: whether one frame of that kind may be queued now. If it is, call {@link #onSent}. */
+  public boolean hasRoomFor(Background kind) {
+    return background.hasRoomFor(kind, links.actingFor);
+  }
+
+  /** A frame of that kind has been queued. */
+  public void onSent(Background kind, int bytes) {
+    background.onSent(kind, bytes);
   }
 
   /** O14: something that ranks above bulk waits, for this link or for the uplink, if it is full. */

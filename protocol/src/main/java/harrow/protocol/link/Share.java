@@ -27,7 +27,12 @@ final class Share {
 
   /** From when more may be sent. */
   long openAtUs() {
-    return debt.paidUpUs() - timeUs(BURST_BYTES);
+    return paidUpUs() - timeUs(BURST_BYTES);
+  }
+
+  /** The same for a sender that gets no burst. */
+  long paidUpUs() {
+    return debt.paidUpUs();
   }
 
   void spend(long nowUs, long bytes) {

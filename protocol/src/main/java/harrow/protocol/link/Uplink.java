@@ -5,6 +5,8 @@ import harrow.protocol.liveness.NetworkHealth;
 import harrow.protocol.liveness.Peak;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Promised;
+import java.util.EnumMap;
+import java.util.Map;
 
 /** What all of a node's far links share, because they all leave its site by the same way. */
 final class Uplink {
@@ -62,6 +64,8 @@ final class Uplink {
   final SecondOpinion onQueues = new SecondOpinion();
   final SecondOpinion onLosses = new SecondOpinion();
 
+  private final Map<Background, Share> leastShares = new EnumMap<>(Background.class);
+
   private boolean cutOff;
   private boolean blackout;
 
@@ -117,6 +121,11 @@ final class Uplink {
     long inUs = inbound.us(nowUs);
     long outUs = outbound.us(nowUs);
     return inUs + outUs + Math.max(inUs, outUs);
+  }
+
+  /** What that kind may send however full the uplink is (L21). */
+  Share leastShare(Background kind) {
+    return leastShares.computeIfAbsent(kind, _ -> new Share(budget, kind.parts));
   }
 
   int busyLinks() {

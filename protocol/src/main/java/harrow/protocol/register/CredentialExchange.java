@@ -8,6 +8,7 @@ import harrow.crypto.Credential;
 import harrow.protocol.frame.DeviceFrame.Ask;
 import harrow.protocol.frame.DeviceFrame.Give;
 import harrow.protocol.frame.Frame;
+import harrow.protocol.link.Background;
 import harrow.protocol.link.Link;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.service.Service;
@@ -188,9 +189,7 @@ public final class CredentialExchange implements Service {
     }
     debt.nextUs = station.nowUs() + Agenda.TICK_US;
     station.agenda.wakeAt(debt.nextUs);
-    // Messages can fill a link for good, and none of them is confirmed without these.
-    boolean starved = station.nowUs() - debt.progressUs >= Promised.FADE_US;
-    if (link.isFlooded() || (link.room() == 0 && !starved)) {
+    if (link.isFlooded() || !link.hasRoomFor(Background.CREDENTIALS)) {
       return false;
     }
     List<byte[]> batch = new ArrayList<>();
@@ -203,6 +202,7 @@ public final class CredentialExchange implements Service {
     }
     debt.progressUs = station.nowUs();
     new Give(batch).sendTo(link);
+    link.onSent(Background.CREDENTIALS, bytes);
     return true;
   }
 

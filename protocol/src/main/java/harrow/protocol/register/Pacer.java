@@ -1,5 +1,6 @@
 package harrow.protocol.register;
 
+import harrow.protocol.link.Background;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
 import harrow.protocol.session.TokenBucket;
@@ -58,7 +59,7 @@ final class Pacer {
     if (lastTo.get(link) instanceof Sent sent) {
       nextUs = Math.max(nextUs, sent.nextUs(share));
     }
-    return link.room() > 0 && !link.isClaimed() && links.budget().hasSpare() && agenda.due(nextUs);
+    return agenda.due(nextUs) && link.hasRoomFor(Background.REGISTER);
   }
 
   /** Whether this node may send its own registration ahead of a comparison. */
@@ -72,6 +73,7 @@ final class Pacer {
   }
 
   void onSent(Link link, int bytes) {
+    link.onSent(Background.REGISTER, bytes);
     long nowUs = agenda.nowUs();
     lastTo.values().removeIf(sent -> sent.nextUs(Share.TRICKLE) <= nowUs);
     last = new Sent(nowUs, timeUs(bytes, links.budget().controller.capacity()));

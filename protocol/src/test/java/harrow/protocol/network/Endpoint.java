@@ -16,7 +16,7 @@ public abstract class Endpoint implements Network.Program, Links.Listener, Effec
   public final Station station;
   protected final Contact peer;
   private final Network network;
-  private final Computer computer;
+  public final Computer computer;
   public final Links links;
 
   protected Endpoint(Network network, Identity identity, Contact me, Contact peer, long seed) {
