@@ -293,7 +293,8 @@ final class Amendments {
 
   /** After a reboot this node's ages are too low. */
   private boolean knowsAges(Feed own) {
-    return own.isOfThisRun || (own.extent.boot != 0 && own.extent.boot == records.shelf.boot());
+    return own.isOfThisRun(records.shelf)
+        || (own.extent.boot != 0 && own.extent.boot == records.shelf.boot());
   }
 
   /** The wall clock covers a time for which the whole machine stood still. */

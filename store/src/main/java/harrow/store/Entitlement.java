@@ -1,9 +1,11 @@
 package harrow.store;
 
+import harrow.crypto.Credential;
 import harrow.protocol.api.Belonging;
 import harrow.store.kept.Addendum;
 import harrow.store.kept.Digest;
 import harrow.store.kept.Recipients;
+import harrow.store.kept.Spans;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedCollection;
@@ -132,8 +134,28 @@ final class Entitlement {
     }
     return belonging().generations().containsKey(member)
             || listed(feed.header.recipients(), member).isVisitor
+            || isAuthor(feed, member, present)
         ? firstFor(feed, member, present.generation())
         : NONE;
+  }
+
+  /** A device can always fetch its own history, even as a visitor. */
+  private static boolean isAuthor(Feed feed, String member, Belonging.Present present) {
+    return feed.author.name().equals(member)
+        && (present.credential() instanceof Credential credential
+            ? credential.hasKeysOf(feed.author)
+            : present.generation() == feed.author.generation());
+  }
+
+  /** Whether a device that may have been given the one feed's messages is left out of the other. */
+  boolean dropsAny(Feed earlier, Feed later) {
+    if (earlier.header.recipients().equals(later.header.recipients())
+        && earlier.extent.addendum.entries().isEmpty()) {
+      return false;
+    }
+    return !(recipientsOf(earlier, Spans.MAX_SEQ) instanceof Recipients was
+        && find(later.header.recipients()) instanceof Recipients list
+        && list.names().containsAll(was.names()));
   }
 
   /** Those whom that message is for, or null if the list cannot be read. */

@@ -102,8 +102,8 @@ final class Feed {
   /** Whether this run has written the second copy of its header. */
   boolean isHeaderCopied;
 
-  /** Whether this run is its author. */
-  boolean isOfThisRun;
+  /** If it was begun on this disk, the {@link GroupStorage#writer} that did so. */
+  long writer;
 
   /** Whether its author began it before it had met anybody, and so may have lacked earlier ones. */
   boolean beganAlone;
@@ -147,6 +147,11 @@ final class Feed {
   long position() {
     return (isFile() ? Feeds.FILES : Feeds.MESSAGES).from()
         + (id.high() >>> (Long.SIZE - RecordKind.POSITION_BITS));
+  }
+
+  /** Whether this run is its author. */
+  boolean isOfThisRun(GroupStorage shelf) {
+    return writer != 0 && writer == shelf.writer();
   }
 
   /** Returns whether it was in flight. */
@@ -196,6 +201,16 @@ final class Feed {
    */
   boolean mayHideExpiries() {
     return gone.ranges() >= MAX_GONE_RANGES || gone.last() < expiredSeq;
+  }
+
+  /** Whether some node has seen that message expire, or says that it was replaced. */
+  boolean hasEnded(long seq) {
+    return gone.contains(seq) || replaced.isExcused(seq);
+  }
+
+  /** The highest number that {@link #hasEnded}, or 0. */
+  long lastEnded() {
+    return Math.max(gone.last(), replaced.lastExcused());
   }
 
   /** Whether it lacks a message whose expiry {@link #expiredSeq} would not show. */
@@ -279,7 +294,7 @@ final class Feed {
         .flag(draft)
         .number(isRecounted ? RECOUNTED : 1);
     extent.write(out, epochUs);
-    out.flag(beganAlone).id(0).flag(mayFollowLost).number(lostFileArrival);
+    out.flag(beganAlone).id(writer).flag(mayFollowLost).number(lostFileArrival);
     replaced.write(out);
     gone.write(out);
     gaps.write(out, epochUs);
@@ -290,14 +305,13 @@ final class Feed {
 
   /** What holds for this run alone, and so is on the disk only while the feed is paged out. */
   byte[] encodeRunState() {
-    Writer out = new Writer(32).flag(isOfThisRun).flag(isHeaderCopied);
+    Writer out = new Writer(32).flag(isHeaderCopied);
     out.flag(isOfFormat2).flag(mayBeStale).flag(mayLackHolders).number(withheldSeq);
     doubted.stream().sorted().forEach(out::text);
     return out.toBytes();
   }
 
   void readRunState(Reader in) {
-    isOfThisRun = in.flag();
     isHeaderCopied = in.flag();
     isOfFormat2 = in.flag();
     mayBeStale = in.flag();
@@ -330,8 +344,7 @@ final class Feed {
 
     if (in.remaining() > 0) {
       feed.beganAlone = in.flag();
-      // An earlier build kept its guess of the time switched off here.
-      var _ = in.id();
+      feed.writer = in.id();
       feed.mayFollowLost = in.flag();
       feed.lostFileArrival = in.number();
     }

@@ -105,8 +105,8 @@ final class FeedIntake {
     boolean goesFurther = onExtent(feed, in);
     if (posts.mayHold(feed)) {
       posts.onExpired(feed, expiredSeq);
-      if (feed.replaced.canBeAny() && feed.replaced.add(Spans.read(in))) {
-        posts.feeds.touch(feed);
+      if (feed.replaced.canBeAny()) {
+        posts.onReplaced(feed, Spans.read(in));
       }
     }
     return goesFurther || before != feed.fingerprint(true) || wasDormant != feed.isDormant(nowUs)

@@ -136,6 +136,7 @@ final class FeedNotes {
       feed.isHeaderCopied = true;
       Feed bare = new Feed(records.group, feed.header, feed.author);
       bare.activeUs = feed.activeUs;
+      bare.writer = feed.writer;
       records.shelf.putNote(NoteKinds.FEED_HEADER, feed.key(), bare.encode(rows.epochUs()));
     }
   }

@@ -85,10 +85,7 @@ final class FeedReply {
     }
     boolean lacksAddendum = !addenda.contains(feed.extent.addendum.fingerprint());
     long expiredSeq = entitled ? posts.feeds.lastGone(feed) : 0;
-    Spans replaced =
-        entitled && feed.replaced.canBeAny()
-            ? feed.replaced.besides(theirs == null ? new Spans() : theirs.unwanted(), posts.rows)
-            : new Spans();
+    Spans replaced = entitled ? replacedFor(feed, theirs) : new Spans();
     if (theirs == null) {
       introduce(feed);
     } else if (entitled
@@ -134,6 +131,16 @@ final class FeedReply {
       from = lacking.nextPresent(to);
     }
     return lacking.isEmpty() || !reply.isFull();
+  }
+
+  /** A holder that was switched off may still have some of them. */
+  private Spans replacedFor(Feed feed, @Nullable Holding theirs) {
+    if (!feed.replaced.canBeAny()) {
+      return new Spans();
+    }
+    return theirs != null && theirs.dormant()
+        ? feed.replaced.all(theirs.unwanted(), posts.rows)
+        : feed.replaced.besides(theirs == null ? new Spans() : theirs.unwanted(), posts.rows);
   }
 
   private void give(Feed feed, long from, long to) {

@@ -289,6 +289,7 @@ public final class Kept {
   void save() {
     if (loaded != null) {
       live.beforeCommit();
+      loaded.posts.burials.finish();
       loaded.posts.proofs.save();
       loaded.posts.parity.save();
       loaded.posts.order.overtaken.save();

@@ -113,13 +113,7 @@ final class KeptGaps {
       return;
     }
     FeedGaps gaps = feed.gaps;
-    Spans expired = newlyExpired(feed);
-    if (!expired.isEmpty()) {
-      gaps.expired.addAll(expired);
-      gaps.expired = gaps.expired.highest(Spans.MAX_SPANS);
-      feed.onLost(posts.arrivals.next(true), true);
-      posts.feeds.touch(feed);
-    }
+    mourn(feed);
     if (isFinal) {
       open.remove(feed);
       boolean isVoid = posts.feeds.isVoid(feed);
@@ -131,6 +125,17 @@ final class KeptGaps {
       }
       gaps.judgedSeq = gaps.passedSeq;
       feed.mournedSeq = feed.expiredSeq;
+      posts.feeds.touch(feed);
+    }
+  }
+
+  /** Raises the gap for the lacking messages that are known to have expired. */
+  void mourn(Feed feed) {
+    Spans expired = newlyExpired(feed);
+    if (!expired.isEmpty()) {
+      feed.gaps.expired.addAll(expired);
+      feed.gaps.expired = feed.gaps.expired.highest(Spans.MAX_SPANS);
+      feed.onLost(posts.arrivals.next(true), true);
       posts.feeds.touch(feed);
     }
   }
@@ -189,9 +194,7 @@ final class KeptGaps {
     if (!rest.isEmpty() && !reasons.contains(DAMAGED)) {
       reasons.add(posts.feeds.isVoid(feed) ? REVOKED : PENDING);
     }
-    Spans expired = feed.gaps.expired.copy();
-    expired.removeAll(feed.had);
-    if (!expired.isEmpty() || !newlyExpired(feed).isEmpty()) {
+    if (!feed.gaps.expired.isEmpty() || !newlyExpired(feed).isEmpty()) {
       reasons.add(EXPIRED);
     }
     return reasons;

@@ -26,8 +26,12 @@ import org.jspecify.annotations.Nullable;
  * conflict lasts for as long as either does, even where the other is not held.
  *
  * <p>A tombstone has the form of a claim without a claimant, so that it is carried and never shown.
+ * Its name is a hash, so it also says which message it buries last, for {@link Burials}.
  */
 final class Keys {
+  /** The name of every tombstone begins with it. */
+  static final String PREFIX = "kept ";
+
   /** Each hour, those beyond this are forgotten, the oldest first. */
   private static final int MAX_EXPIRED = 16 << 10;
 
@@ -114,7 +118,7 @@ final class Keys {
     return "rival " + feed.header.nonce() + "." + post.seq();
   }
 
-  private static Ref refOf(Feed feed, Post post) {
+  static Ref refOf(Feed feed, Post post) {
     return new Ref(feed.header.nonce(), post.seq());
   }
 
@@ -126,7 +130,8 @@ final class Keys {
 
   /**
    * Returns what this node's next message in that feed is to name. It signs tombstones for what
-   * there is no room to name, and for what would outlast that message.
+   * there is no room to name, for what would outlast that message, and for what a device may hold
+   * that will not be given it.
    */
   List<Ref> replace(Feed feed, String key, long untilUs) {
     Map<Long, Ref> names = new LinkedHashMap<>();
@@ -134,7 +139,7 @@ final class Keys {
     for (HeldPost each : held) {
       names.merge(each.feed().header.nonce(), refOf(each.feed(), each.post()), Keys::later);
       namesOf(each.feed(), each.post()).forEach(ref -> names.merge(ref.nonce(), ref, Keys::later));
-      if (each.row().dueUs() > untilUs) {
+      if (each.row().dueUs() > untilUs || feeds.entitlement.dropsAny(each.feed(), feed)) {
         bury(each.feed(), each.post(), each.row().dueUs());
       }
     }
@@ -152,7 +157,7 @@ final class Keys {
     return all.subList(0, named);
   }
 
-  private static Ref later(Ref one, Ref other) {
+  static Ref later(Ref one, Ref other) {
     return one.seq() >= other.seq() ? one : other;
   }
 
@@ -163,7 +168,7 @@ final class Keys {
   }
 
   /** The message itself, and those that it has replaced. */
-  private static List<Ref> namesOf(Feed feed, Post post) {
+  static List<Ref> namesOf(Feed feed, Post post) {
     return post.lineage() instanceof Lineage lineage
         ? Stream.concat(Stream.of(refOf(feed, post)), lineage.replaces().stream()).toList()
         : List.of();
@@ -181,7 +186,7 @@ final class Keys {
     Ref rival = null;
     if (expired(key) instanceof Expired last) {
       isReplaced =
-          (feeds.find(last.feed) instanceof Feed its && its.isOfThisRun && !feed.isOfThisRun)
+          (feeds.find(last.feed) instanceof Feed its && isOfThisRun(its) && !isOfThisRun(feed))
               || covers(last.names, refOf(feed, lost));
       if (!last.names.isEmpty() && !covers(namesOf(feed, lost), last.names.getFirst())) {
         rival = last.names.getFirst();
@@ -193,7 +198,7 @@ final class Keys {
         isReplaced |=
             held.row().dueUs() < untilUs
                 || !its.header.recipients().equals(feed.header.recipients());
-      } else if (its.isOfThisRun && (!feed.isOfThisRun || held.post().timeUs() > lost.timeUs())) {
+      } else if (isOfThisRun(its) && (!isOfThisRun(feed) || held.post().timeUs() > lost.timeUs())) {
         isReplaced = true;
       } else if (!replaces(feed, lost, its, held.post()) && !isBuried(its, held.post())) {
         rival = refOf(its, held.post());
@@ -209,7 +214,11 @@ final class Keys {
     }
   }
 
-  private static boolean covers(List<Ref> names, Ref other) {
+  private boolean isOfThisRun(Feed feed) {
+    return feed.isOfThisRun(records.shelf);
+  }
+
+  static boolean covers(List<Ref> names, Ref other) {
     return names.stream().anyMatch(ref -> ref.nonce() == other.nonce() && ref.seq() >= other.seq());
   }
 
@@ -249,7 +258,7 @@ final class Keys {
   }
 
   void forgetOldest() {
-    for (int kind : List.of(NoteKinds.EXPIRED_KEY, NoteKinds.EXPIRED_RIVAL)) {
+    for (int kind : List.of(NoteKinds.EXPIRED_KEY, NoteKinds.EXPIRED_RIVAL, NoteKinds.ENDED_KEY)) {
       records.shelf.notes(kind).reversed().stream()
           .skip(MAX_EXPIRED)
           .forEach(id -> records.shelf.removeNote(kind, id));
@@ -284,17 +293,15 @@ final class Keys {
     String key = post.body().key();
     namesOf(feed, post).forEach(ref -> bury(ref, key, untilUs));
     if (post.lineage() == null) {
-      namesOfFormat3(feed.author, key).forEach(name -> sign(name, post.timeUs() + 1, untilUs));
+      namesOfFormat3(feed.author, key)
+          .forEach(name -> sign(name, post.timeUs() + 1, new byte[0], untilUs));
     }
   }
 
   /** In place of a time, its stamp has the number up to which it buries. */
   private void bury(Ref ref, String key, long untilUs) {
-    sign(nameOf(records.self().name(), "feed " + ref.nonce(), key), ref.seq() + 1, untilUs);
-  }
-
-  private void sign(String name, long place, long untilUs) {
-    sign(name, place, new byte[0], untilUs);
+    String name = nameOf(records.self().name(), "feed " + ref.nonce(), key);
+    sign(name, ref.seq() + 1, encode(ref), untilUs);
   }
 
   private void sign(String name, long place, byte[] payload, long untilUs) {
@@ -337,10 +344,10 @@ final class Keys {
 
   /** A hash, since claims also go to members that are no recipients. */
   private String nameOf(String author, String scope, String key) {
-    return "kept " + HexFormat.of().toHexDigits(idOf(author, scope, key));
+    return PREFIX + HexFormat.of().toHexDigits(idOf(author, scope, key));
   }
 
-  private long idOf(String author, String scope, String key) {
+  long idOf(String author, String scope, String key) {
     return records.slotOf(RecordKind.CLAIM, author + "/" + scope + "/" + key).rest();
   }
 }

@@ -272,7 +272,7 @@ public final class PostWriter {
             group,
             FeedHeader.sign(me.get(), group, kind, posts.rows.random(), wallUs(), list.id()),
             me.get().credential());
-    feed.isOfThisRun = true;
+    feed.writer = posts.records.shelf.writer();
 
     feed.extent.boot = posts.records.shelf.boot();
     feed.draft = kind == FeedHeader.Kind.FILE;

@@ -1,7 +1,9 @@
 package harrow.store;
 
+import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.station.Agenda.SECOND;
 
+import harrow.crypto.Credential;
 import harrow.protocol.api.Belonging;
 import harrow.store.kept.Attachment;
 import harrow.store.kept.MessageId;
@@ -34,6 +36,7 @@ final class Posts {
   final Arrivals arrivals;
   final AuthorOrder order;
   final Keys keys;
+  final Burials burials = new Burials(this);
   final FarHolders farHolders;
   final Amendments amendments;
   final Omissions omissions;
@@ -129,10 +132,18 @@ final class Posts {
       // It has most likely been here and expired, and its holder was switched off meanwhile.
       feed.had.add(post.seq());
       feeds.touch(feed);
+    } else if (late && freshUntilUs <= records.nowUs() && isOver(feed, post)) {
+      if (feed.gone.contains(post.seq())) {
+        gaps.mourn(feed);
+        feed.replaced.onExpired(post.seq());
+      }
+      if (takeIn(feed, post, 0) && feed.replaced.canBeAny()) {
+        burials.onEnded(feed, post, List.of());
+      }
     } else {
       if (late && isOwn(feed) && !feed.isFile()) {
         feeds.of(feed.author.name()).stream()
-            .filter(own -> !own.mayFollowLost && (own.isOfThisRun || own.beganAlone))
+            .filter(own -> !own.mayFollowLost && (own.isOfThisRun(records.shelf) || own.beganAlone))
             .forEach(own -> {
               own.mayFollowLost = true;
               feeds.touch(own);
@@ -146,6 +157,17 @@ final class Posts {
           late);
     }
     return true;
+  }
+
+  /**
+   * Whether a copy that cannot show itself to be fresh comes after its end (H15). A member's word
+   * takes the wall clock's support, unless readers have had the gap for it.
+   */
+  private boolean isOver(Feed feed, Post post) {
+    // One of format 3 may be needed to prove the one before.
+    return !post.isOfFormat3()
+        && (feed.gaps.expired.contains(post.seq())
+            || (feed.hasEnded(post.seq()) && timeOff.leftUs(post, NEVER) == 0));
   }
 
   /** Whether a neighbour may have messages of this node that its disk has lost. */
@@ -179,9 +201,8 @@ final class Posts {
     dueUs = Math.min(dueUs, untilUs);
   }
 
-  void add(Feed feed, Post post, long leftUs, long freshUntilUs, boolean late) {
-    String author = feed.author.name();
-    String key = Keys.of(feed, post);
+  /** Does all that a new message does to the others, and returns whether it stands itself. */
+  private boolean takeIn(Feed feed, Post post, long leftUs) {
     feed.had.add(post.seq());
     long ageUs = Math.max(0, post.body().keepS() * SECOND - leftUs);
     var _ = feed.extent.reach(post.seq(), records.nowUs() - ageUs);
@@ -193,9 +214,14 @@ final class Posts {
     if (post.body().hasToken() && !feed.isFile()) {
       noteToken(feed, post, leftUs);
     }
-    if (!key.isEmpty() && !takesKey(feed, post, records.nowUs() + leftUs)) {
+    return Keys.of(feed, post).isEmpty() || takesKey(feed, post, records.nowUs() + leftUs);
+  }
+
+  void add(Feed feed, Post post, long leftUs, long freshUntilUs, boolean late) {
+    if (!takeIn(feed, post, leftUs)) {
       return;
     }
+    feed.gaps.expired.remove(post.seq());
     long arrival =
         feed.isFile() ? PostStorage.UNLISTED : order.admit(feed, post, late, freshUntilUs);
     byte[] freshness =
@@ -205,8 +231,8 @@ final class Posts {
     rows.add(
         new PostStorage.Row(
             feed.key(), post.seq(), post.timeUs(), itsDueUs, arrival, !feed.isFile(), bytes),
-        author,
-        key);
+        feed.author.name(),
+        Keys.of(feed, post));
     feeds.count(feed, post.seq(), bytes.length, 1);
     parity.onAdded(feed, post.seq(), bytes);
     dueUs = Math.min(dueUs, itsDueUs);
@@ -249,14 +275,12 @@ final class Posts {
     if (!isBeingSent && isOwn(feed)) {
       keys.onFetchedOwn(feed, post, untilUs);
     }
-    boolean stands = isBeingSent || !keys.isBuried(feed, post);
+    boolean stands = isBeingSent || !burials.isReplaced(feed, post);
     for (HeldPost other : keys.held(feed.author.name(), post.body().key())) {
       Feed its = other.feed();
       if (isBeingSent || Keys.replaces(feed, post, its, other.post())) {
-        if (its.inFlight.contains(other.row().seq())) {
-          its.replacedInFlight.put(other.row().seq(), other.row().timeUs());
-        }
-        remove(other.row());
+        removeReplaced(other);
+        burials.onEnded(its, other.post(), stands ? Keys.namesOf(feed, post) : List.of());
       } else if (Keys.replaces(its, other.post(), feed, post)) {
         stands = false;
       }
@@ -271,8 +295,25 @@ final class Posts {
     return any;
   }
 
-  void onFetchedTombstone() {
+  void onFetchedTombstone(Credential author, Content tombstone) {
     reach.outsiders.onChanged();
+    burials.onTombstone(author, tombstone);
+  }
+
+  /** Takes a neighbour's word that those were replaced. */
+  void onReplaced(Feed feed, Spans numbers) {
+    if (feed.replaced.add(numbers)) {
+      feeds.touch(feed);
+      timeOff.onEnded(feed);
+    }
+  }
+
+  void removeReplaced(HeldPost held) {
+    PostStorage.Row row = held.row();
+    if (held.feed().inFlight.contains(row.seq())) {
+      held.feed().replacedInFlight.put(row.seq(), row.timeUs());
+    }
+    remove(row);
   }
 
   private void remove(PostStorage.Row row) {
@@ -418,6 +459,7 @@ final class Posts {
   private void afterExpiry(Feed feed, Post post) {
     if (!Keys.of(feed, post).isEmpty()) {
       keys.onExpired(feed, post);
+      burials.onEnded(feed, post, List.of());
       if (isOwn(feed)) {
         keys.onOwnExpired(feed, post);
       }

@@ -320,7 +320,7 @@ final class Pull {
               : Freshness.UNKNOWN;
       noteGain(records.merge(new Held(record, author, bornUs, freshUntilUs)));
       if (Keys.isTombstone(record.content())) {
-        kept.posts().onFetchedTombstone();
+        kept.posts().onFetchedTombstone(author, record.content());
         kept.posts().amendments.onFetched(record.content());
       }
     }

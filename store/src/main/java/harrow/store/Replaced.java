@@ -15,7 +15,7 @@ final class Replaced {
   /** Those that have expired here. All else that this node had and does not hold was replaced. */
   private final Spans expired = new Spans();
 
-  /** Those that it never had, by its neighbours' word. */
+  /** Those that were replaced by its neighbours' word, which alone removes no message. */
   private Spans excused = new Spans();
 
   Replaced(Feed feed) {
@@ -46,6 +46,21 @@ final class Replaced {
       found.removeAll(rows.numbersIn(feed.key()));
     }
     return found.highest(Spans.MAX_SPANS);
+  }
+
+  /** The same, and as far as there is room, also those which the asker has had. */
+  Spans all(Spans unwanted, PostStorage rows) {
+    Spans found = besides(unwanted, rows);
+    found.addAll(besides(new Spans(), rows).highest(Spans.MAX_SPANS - found.ranges()));
+    return found;
+  }
+
+  boolean isExcused(long seq) {
+    return excused.contains(seq);
+  }
+
+  long lastExcused() {
+    return excused.last();
   }
 
   /** Takes a neighbour's word, and returns whether it was news. */

@@ -12,8 +12,8 @@ import java.util.SequencedMap;
 
 /**
  * Counts towards a message's expiry the time for which its holders were switched off (H9). That
- * takes two signs: this node's wall clock, and a member that has seen the message expire. Alone,
- * the clock may merely have been set, and the member may lie.
+ * takes two signs: this node's wall clock, and a member that has seen the message end. Alone, the
+ * clock may merely have been set, and the member may lie.
  */
 final class TimeOff {
   /** A smaller difference between the wall clock and the time counted is not worth a write. */
@@ -38,11 +38,16 @@ final class TimeOff {
     if (isNews) {
       posts.feeds.touch(feed);
       posts.gaps.onNews(feed);
-      if (feed.mayBeStale) {
-        unchecked.put(feed, 1L);
-      }
+      onEnded(feed);
     }
     return isNews;
+  }
+
+  /** There is word that some of its messages have expired or were replaced. */
+  void onEnded(Feed feed) {
+    if (feed.mayBeStale && feed.lastEnded() > 0) {
+      unchecked.put(feed, 1L);
+    }
   }
 
   /**
@@ -72,18 +77,16 @@ final class TimeOff {
             && !feed.isFile()
             && page(feed, 1, Long.MAX_VALUE, 1).stream()
                 .anyMatch(first -> isLaterThan(first, wallDueUs(first)));
-    if (feed.mayBeStale && !feed.gone.isEmpty()) {
-      unchecked.put(feed, 1L);
-    }
+    onEnded(feed);
   }
 
   private void check(Feed feed, long fromSeq) {
     // The page begins with the last row of the one before, which its next may have to prove.
-    List<HeldPost> page = page(feed, fromSeq, feed.gone.last() + 1, Posts.BATCH_ROWS);
+    List<HeldPost> page = page(feed, fromSeq, feed.lastEnded() + 1, Posts.BATCH_ROWS);
     long unprovedUntilUs = Long.MIN_VALUE;
     for (HeldPost held : page) {
       long dueUs = Math.max(wallDueUs(held), unprovedUntilUs);
-      if (feed.gone.contains(held.post().seq()) && isLaterThan(held, dueUs)) {
+      if (feed.hasEnded(held.post().seq()) && isLaterThan(held, dueUs)) {
         posts.expireAt(held.row(), dueUs, held.row().bytes());
       } else {
         dueUs = held.row().dueUs();
