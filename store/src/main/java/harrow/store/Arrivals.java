@@ -79,7 +79,7 @@ final class Arrivals {
   }
 
   Cursor cursorAt(long arrival, Cursor.Skipped skipped) {
-    return new Cursor(epochs.isEmpty() ? 0 : epochs.getLast().epoch(), arrival, skipped);
+    return new Cursor(epochs.isEmpty() ? 0 : epochs.getLast().epoch(), arrival, skipped, 0);
   }
 
   /** The last arrival on this disk that the cursor is sure to cover. */

@@ -12,6 +12,7 @@ import harrow.store.kept.Spans;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
 
 /** What this node knows of one feed. {@link Feeds} saves it whenever it is told of a change. */
@@ -239,7 +240,7 @@ final class Feed {
 
   long lastGapArrival() {
     return gaps.raised.values().stream()
-        .mapToLong(FeedGaps.Raised::last)
+        .mapToLong(NavigableSet::last)
         .reduce(lostArrival, Math::max);
   }
 

@@ -6,15 +6,20 @@ import harrow.store.kept.Lineage;
 import harrow.store.kept.Spans;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** What {@link KeptGaps} has found of one feed. It is saved with that feed. */
 final class FeedGaps {
-  /** The arrivals of the first and the last gap with one reason. */
-  record Raised(long first, long last) {}
+  /** For each reason. Overflow forgets the second oldest, and the next stands for it. */
+  private static final int MAX_RAISED = 16;
 
-  /** Expiries are in {@link Feed#lostArrival}, since a message that is held expires too. */
-  final Map<GapReason, Raised> raised = new EnumMap<>(GapReason.class);
+  /**
+   * The gaps' arrivals. Expiries are in {@link Feed#lostArrival}, since a message that is held
+   * expires too.
+   */
+  final Map<GapReason, NavigableSet<Long>> raised = new EnumMap<>(GapReason.class);
 
   /** The messages that expired before they came here. */
   Spans expired = new Spans();
@@ -34,16 +39,18 @@ final class FeedGaps {
   long goneUs;
 
   void raise(GapReason reason, long arrival) {
-    raised.merge(
-        reason,
-        new Raised(arrival, arrival),
-        (was, _) -> new Raised(Math.min(was.first, arrival), Math.max(was.last, arrival)));
+    NavigableSet<Long> all = raised.computeIfAbsent(reason, _ -> new TreeSet<>());
+    if (all.add(arrival) && all.size() > MAX_RAISED) {
+      all.remove(all.higher(all.first()));
+    }
   }
 
   @SuppressWarnings("EnumOrdinal")
   void write(Writer out, long epochUs) {
-    out.number(raised.size());
-    raised.forEach((reason, at) -> out.number(reason.ordinal()).number(at.first).number(at.last));
+    // An entry has room for two arrivals.
+    out.number(raised.values().stream().mapToInt(NavigableSet::size).sum());
+    raised.forEach(
+        (reason, all) -> all.forEach(at -> out.number(reason.ordinal()).number(at).number(at)));
     expired.write(out);
     out.number(passedSeq).number(judgedSeq).number(goneSeq).id(goneUs + epochUs);
     out.flag(unknown != null);
@@ -54,7 +61,9 @@ final class FeedGaps {
 
   void read(Reader in, long epochUs) {
     for (long left = in.number(); left > 0; left--) {
-      raised.put(in.oneOf(GapReason.values()), new Raised(in.number(), in.number()));
+      GapReason reason = in.oneOf(GapReason.values());
+      raise(reason, in.number());
+      raise(reason, in.number());
     }
     expired = Spans.readAll(in);
     passedSeq = in.number();

@@ -11,7 +11,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The kept messages and gaps that a reader need not be told of (H6). Messages are named by their
@@ -22,6 +21,7 @@ public final class Had {
   private static final int MAX_FEEDS = 16 << 10;
 
   static final int MAX_MARKS = 16 << 10;
+  static final int MAX_GAPS = 1024;
 
   /** A feed, as a message's id names it. */
   record FeedName(String author, long nonce) {
@@ -32,6 +32,10 @@ public final class Had {
     static FeedName of(Feed feed) {
       return of(feed.idOf(0));
     }
+
+    MessageId idOf(long seq) {
+      return new MessageId(author, nonce, seq);
+    }
   }
 
   /** The messages of one feed from the first up to a number. */
@@ -40,8 +44,8 @@ public final class Had {
   final SequencedMap<FeedName, Spans> feeds = new LinkedHashMap<>();
   final SequencedSet<Digest> marks = new LinkedHashSet<>();
 
-  /** The cursor of the last gap. */
-  @Nullable Cursor gap;
+  /** The cursors of gaps, each of which names what it stands for. */
+  final SequencedSet<Cursor> gaps = new LinkedHashSet<>();
 
   /**
    * Names a live copy whose signature could not be checked. Its id will not do, since another
@@ -74,21 +78,15 @@ public final class Had {
   }
 
   public void addGap(Cursor cursor) {
-    gap = later(gap, cursor);
-  }
-
-  public static Cursor later(@Nullable Cursor gap, Cursor next) {
-    return gap == null || gap.epoch() != next.epoch() || gap.arrival() < next.arrival()
-        ? next
-        : gap;
+    if (cursor.gap() != 0 && gaps.add(cursor) && gaps.size() > MAX_GAPS) {
+      gaps.removeFirst();
+    }
   }
 
   public void addAll(Had later) {
     later.feeds.forEach((feed, numbers) -> of(feed).addAll(numbers));
     later.marks.forEach(this::addMark);
-    if (later.gap != null) {
-      addGap(later.gap);
-    }
+    later.gaps.forEach(this::addGap);
   }
 
   public boolean contains(PostReader.Message message) {
@@ -106,7 +104,7 @@ public final class Had {
       long first = numbers.nextPresent(0);
       while (first <= Spans.MAX_SEQ && runs.size() < most) {
         long beyond = numbers.firstAbsent(first);
-        runs.add(new Run(new MessageId(feed.author, feed.nonce, first), beyond - 1));
+        runs.add(new Run(feed.idOf(first), beyond - 1));
         first = numbers.nextPresent(beyond);
       }
     }
@@ -119,7 +117,7 @@ public final class Had {
   }
 
   public boolean isEmpty() {
-    return feeds.isEmpty() && marks.isEmpty() && gap == null;
+    return feeds.isEmpty() && marks.isEmpty() && gaps.isEmpty();
   }
 
   Spans of(FeedName feed) {

@@ -36,6 +36,7 @@ public final class NoteKinds {
   // What readers have had.
   static final int CONSUMER = 10;
   static final int ACKNOWLEDGED = 11;
+  static final int MOURNED = 53;
   static final int EPOCH = 12;
   static final int HOLES = 13;
 

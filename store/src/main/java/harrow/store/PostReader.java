@@ -8,20 +8,18 @@ import harrow.store.kept.MessageId;
 import harrow.store.kept.Post;
 import harrow.store.kept.Spans;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
-import java.util.stream.LongStream;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Reads kept messages for clients, a page at a time (H6). */
@@ -94,61 +92,38 @@ public final class PostReader {
     this.posts = posts;
   }
 
-  /** The arrivals of the gaps that one kind of reader is owed for a feed. */
-  private interface Owed {
-    LongStream of(Feed feed, GapReason reason, LongPredicate isInPage);
+  /** What one kind of reader is owed gaps for. */
+  interface Owed {
+    List<Loss> of(Feed feed, LongPredicate isInPage);
   }
 
   /** Every message after the cursor. Without one, an expiry is a gap only if no consumer had it. */
   public Page<Cursor> after(@Nullable Cursor cursor, long maxBytes) {
     Owed owed =
-        (feed, reason, isInPage) -> {
-          if (reason == GapReason.EXPIRED) {
-            return LongStream.of(cursor == null ? feed.lostUnreadArrival : feed.lostArrival)
-                .filter(isInPage)
-                .filter(_ -> cursor != null || isLostToAll(feed));
+        (feed, isInPage) -> {
+          List<Loss> losses = new ArrayList<>();
+          long expired = cursor == null ? feed.lostUnreadArrival : feed.lostArrival;
+          if (isInPage.test(expired) && (cursor != null || isLostToAll(feed))) {
+            losses.add(new Loss(feed, GapReason.EXPIRED, expired, true));
           }
           // A follower's order stays broken although what was out of reach has come since.
-          return raised(feed, reason)
-              .filter(isInPage)
-              .filter(_ ->
-                  reason == GapReason.OUT_OF_REACH
-                      || posts.gaps.stillHolds(feed, reason, new Spans()));
+          feed.gaps.raised.forEach((reason, arrivals) ->
+              arrivals.stream()
+                  .filter(isInPage::test)
+                  .filter(_ ->
+                      reason == GapReason.OUT_OF_REACH
+                          || posts.gaps.stillHolds(feed, reason, new Spans()))
+                  .forEach(arrival -> losses.add(new Loss(feed, reason, arrival, false))));
+          return losses;
         };
-    return byArrival(cursor == null ? Cursor.START : cursor, false, owed, maxBytes);
-  }
-
-  private static LongStream raised(Feed feed, GapReason reason) {
-    return feed.gaps.raised.get(reason) instanceof FeedGaps.Raised(long first, long last)
-        ? LongStream.of(first, last)
-        : LongStream.empty();
+    return byArrival(cursor == null ? Cursor.START : cursor, false, owed, _ -> 0, maxBytes);
   }
 
   private boolean isLostToAll(Feed feed) {
     return feed.lostFileArrival == feed.lostUnreadArrival
         || new ConsumerNotes(posts)
             .byConsumer(Had.FeedName.of(feed)).values().stream()
-                .noneMatch(numbers -> Unread.coversExpired(posts, numbers, feed));
-  }
-
-  /**
-   * The same for {@link Unread}, with gaps only for what its consumer has not had.
-   *
-   * @param toldOf the arrival of the last gap that it has acknowledged
-   */
-  Page<Cursor> unread(Cursor cursor, long toldOf, Function<Feed, Spans> had, long maxBytes) {
-    Owed owed =
-        (feed, reason, isInPage) ->
-            (reason == GapReason.EXPIRED
-                    ? LongStream.of(feed.lostUnreadArrival)
-                    : raised(feed, reason))
-                .filter(arrival -> arrival > toldOf && isInPage.test(arrival))
-                .filter(_ ->
-                    reason == GapReason.EXPIRED
-                        ? feed.lostFileArrival > toldOf
-                            || !Unread.coversExpired(posts, had.apply(feed), feed)
-                        : posts.gaps.stillHolds(feed, reason, had.apply(feed)));
-    return byArrival(cursor, true, owed, maxBytes);
+                .allMatch(new Expiries(posts, feed)::anyBesides);
   }
 
   /** Whether a live message will be on this disk. It is empty while its feed is unknown here. */
@@ -161,7 +136,17 @@ public final class PostReader {
                         == null));
   }
 
-  private Page<Cursor> byArrival(Cursor from, boolean unreadOnly, Owed owed, long maxBytes) {
+  /**
+   * A page for a follower, or else for {@link Unread}.
+   *
+   * @param nameOf see {@link Cursor#gap}
+   */
+  Page<Cursor> byArrival(
+      Cursor from,
+      boolean unreadOnly,
+      Owed owed,
+      ToLongFunction<List<Loss>> nameOf,
+      long maxBytes) {
     posts.order.onReader();
     Arrivals arrivals = posts.arrivals;
     long after = Math.max(arrivals.resolve(from), unreadOnly ? arrivals.read() : 0);
@@ -179,25 +164,21 @@ public final class PostReader {
     long end = page.cutAfter instanceof PostStorage.Row row ? row.arrival() : posts.arrivals.last();
     // A page without holes has lost nothing.
     if (end - after > page.entries.size()) {
-      Collection<Feed> feeds = posts.feeds.ofMessages();
-      for (GapReason reason : GapReason.values()) {
-        Set<String> authors = new TreeSet<>();
-        LongSummaryStatistics losses = new LongSummaryStatistics();
-        for (Feed feed : feeds) {
-          if (feed.lastGapArrival() > after) {
-            owed.of(feed, reason, at -> at > after && at <= end)
-                .forEach(at -> {
-                  authors.add(feed.author.name());
-                  losses.accept(at);
-                });
-          }
-        }
-        if (!authors.isEmpty()) {
-          // A consumer acknowledges a gap by its cursor, which must cover all that the gap names.
-          long at = unreadOnly ? losses.getMax() : losses.getMin();
-          long before = page.entries.stream().filter(entry -> arrivalOf(entry) < at).count();
-          page.entries.add((int) before, new Gap(reason, List.copyOf(authors), cursorAt.apply(at)));
-        }
+      Map<GapReason, List<Loss>> byReason = new EnumMap<>(GapReason.class);
+      posts.feeds.ofMessages().stream()
+          .filter(feed -> feed.lastGapArrival() > after)
+          .flatMap(feed -> owed.of(feed, at -> at > after && at <= end).stream())
+          .sorted(Comparator.comparingLong(Loss::arrival))
+          .forEach(
+              loss -> byReason.computeIfAbsent(loss.reason(), _ -> new ArrayList<>()).add(loss));
+      for (List<Loss> losses : byReason.values()) {
+        Loss first = losses.getFirst();
+        List<String> authors =
+            losses.stream().map(loss -> loss.feed().author.name()).distinct().sorted().toList();
+        Cursor cursor = cursorAt.apply(first.arrival()).ofGap(nameOf.applyAsLong(losses));
+        long before =
+            page.entries.stream().filter(entry -> arrivalOf(entry) < first.arrival()).count();
+        page.entries.add((int) before, new Gap(first.reason(), authors, cursor));
       }
     }
     return new Page<>(page.entries, cursorAt.apply(end), page.cutAfter == null);

@@ -41,6 +41,7 @@ final class Posts {
   final Amendments amendments;
   final Omissions omissions;
   final KeptGaps gaps;
+  final ToldGaps toldGaps = new ToldGaps();
   final TimeOff timeOff;
   final Proofs proofs;
   final Parity parity;

@@ -1,7 +1,6 @@
 package harrow.store;
 
 import harrow.store.kept.Cursor;
-import harrow.store.kept.FeedHeader;
 import harrow.store.kept.Spans;
 import java.util.HashMap;
 import java.util.List;
@@ -21,9 +20,6 @@ public final class Unread {
 
   private static final long FLOOR_PAGE_BYTES = 32 << 10;
 
-  /** Beyond so many, it is quicker to list all that is held of a feed. */
-  private static final int MAX_LOOKUPS = 256;
-
   /** It bounds one event. Overflow may repeat the oldest to a client that reconnects. */
   public static final int MAX_RUNS = 1024;
 
@@ -37,7 +33,8 @@ public final class Unread {
   /** The consumer's word on feeds that were not on the disk. It joins the rest when they come. */
   private final Map<Long, Spans> early = new HashMap<>();
 
-  private @Nullable Cursor floor;
+  private Cursor floor = Cursor.START;
+  private @Nullable OwedGaps gaps;
   private List<Had.Run> hadAtFirst = List.of();
 
   public Unread(String consumer) {
@@ -61,14 +58,20 @@ public final class Unread {
    */
   public PostReader.Page<Cursor> next(Kept kept, @Nullable Cursor after, Had more, long maxBytes) {
     Posts posts = kept.posts();
-    if (floor == null) {
+    if (gaps == null) {
       ConsumerNotes notes = new ConsumerNotes(posts);
       posts.feeds.ofMessages().forEach(feed -> load(notes, Had.FeedName.of(feed)));
       early.putAll(notes.ofAbsentFeeds(consumer));
-      floor = loadPlace(notes);
+      ConsumerNotes.Place place = notes.placeOf(consumer);
+      floor = place.floor();
+      OwedGaps loaded = load(posts, place, this::takeEarly);
+      loaded.loadAll(posts);
+      gaps = loaded;
       hadAtFirst = resumed == null ? had.runs(MAX_RUNS) : List.of();
     }
     had.addAll(more);
+    OwedGaps owed = gaps;
+    more.gaps.forEach(gap -> owed.acknowledge(posts, gap));
     long sharedUpTo = Long.MAX_VALUE;
     Cursor start = floor;
     if (resumed != null) {
@@ -77,7 +80,13 @@ public final class Unread {
       start = sharedUpTo < posts.arrivals.resolve(floor) ? resumed : floor;
     }
     PostReader.Page<Cursor> page =
-        read(kept, after == null ? start : after, maxBytes, this::takeEarly);
+        kept.reader()
+            .byArrival(
+                after == null ? start : after,
+                true,
+                (feed, isInPage) -> owed.of(posts, feed, isInPage),
+                losses -> owed.nameOf(posts, losses),
+                maxBytes);
     for (PostReader.Entry entry : page.entries()) {
       if (entry instanceof PostReader.Message message) {
         takeEarly(Had.FeedName.of(message.id()));
@@ -104,7 +113,7 @@ public final class Unread {
 
   /** See {@link Had#size}. Any thread may ask between pages. */
   public int size() {
-    return had.size() + own.size() + early.size();
+    return had.size() + own.size() + early.size() + (gaps == null ? 0 : gaps.size());
   }
 
   private void takeEarly(Had.FeedName feed) {
@@ -115,28 +124,29 @@ public final class Unread {
 
   /** Saves a consumer's word that it has had those. */
   public static void acknowledge(Kept kept, String consumer, Had more) {
-    ConsumerNotes notes = new ConsumerNotes(kept.posts());
+    Posts posts = kept.posts();
+    ConsumerNotes notes = new ConsumerNotes(posts);
     more.feeds.forEach((feed, numbers) -> notes.add(consumer, feed, numbers));
     Unread rest = new Unread(consumer);
-    Cursor from = rest.loadPlace(notes);
+    ConsumerNotes.Place was = notes.placeOf(consumer);
+    OwedGaps owed = rest.load(posts, was, feed -> rest.load(notes, feed));
     more.marks.forEach(rest.had::addMark);
-    if (more.gap != null) {
-      rest.had.addGap(more.gap);
-    }
-    Cursor floor = rest.firstOwed(kept, notes, from);
+    more.gaps.forEach(gap -> owed.acknowledge(posts, gap));
+    Cursor floor = rest.firstOwed(kept, notes, owed, was.floor());
     notes.save(
         consumer,
         new ConsumerNotes.Place(
-            floor, Objects.requireNonNull(rest.had.gap), List.copyOf(rest.had.marks)));
+            floor, was.gap(), List.copyOf(rest.had.marks), owed.save(posts, floor)));
   }
 
   /**
    * Returns the cursor before the first thing that is owed, and turns marks into ids on the way.
    */
-  private Cursor firstOwed(Kept kept, ConsumerNotes notes, Cursor from) {
+  private Cursor firstOwed(Kept kept, ConsumerNotes notes, OwedGaps owed, Cursor from) {
+    PostReader.Owed losses = (feed, isInPage) -> owed.of(kept.posts(), feed, isInPage);
     Cursor reached = from;
     for (long bytes = 0; bytes < FLOOR_BYTES; bytes += FLOOR_PAGE_BYTES) {
-      var page = read(kept, reached, FLOOR_PAGE_BYTES, feed -> load(notes, feed));
+      var page = kept.reader().byArrival(reached, true, losses, _ -> 0, FLOOR_PAGE_BYTES);
       for (PostReader.Entry entry : page.entries()) {
         if (!(entry instanceof PostReader.Message message)) {
           return reached;
@@ -160,67 +170,17 @@ public final class Unread {
     return reached;
   }
 
-  private PostReader.Page<Cursor> read(
-      Kept kept, Cursor after, long maxBytes, Consumer<Had.FeedName> load) {
-    long toldOf = had.gap == null ? 0 : kept.posts().arrivals.resolve(had.gap);
-    return kept.reader()
-        .unread(
-            after,
-            toldOf,
-            feed -> {
-              load.accept(Had.FeedName.of(feed));
-              return had.of(Had.FeedName.of(feed));
-            },
-            maxBytes);
-  }
-
-  /** Whether a reader with those numbers has lost nothing by the feed's expiries. */
-  static boolean coversExpired(Posts posts, Spans read, Feed feed) {
-    Spans numbers = read.copy();
-    if (feed.replaced.canBeAny()) {
-      numbers = feed.replaced.besides(read, posts.rows);
-      numbers.addAll(read);
-    }
-    numbers.addAll(feed.repeats);
-    long lastSeq =
-        Math.max(
-            feed.expiredSeq, feed.header.kind() == FeedHeader.Kind.KEYED ? feed.had.last() : 0);
-    // Those that are lacking without proof of their expiry have gaps of their own.
-    numbers.addAll(posts.gaps.lacking(feed, 1, lastSeq));
-    long seq = numbers.firstAbsent(feed.extent.ownFromSeq);
-    for (int left = MAX_LOOKUPS;
-        seq <= lastSeq
-            && posts.find(feed, seq) instanceof HeldPost held
-            && held.row().dueUs() > posts.records.nowUs();
-        left--) {
-      if (left == 0) {
-        Spans covered = unexpired(posts, feed);
-        covered.addAll(numbers);
-        return covered.firstAbsent(seq) > lastSeq;
-      }
-      seq = numbers.firstAbsent(seq + 1);
-    }
-    return seq > lastSeq;
-  }
-
-  private static Spans unexpired(Posts posts, Feed feed) {
-    Spans held = posts.rows.numbersIn(feed.key());
-    posts.rows.dueBy(
-        posts.records.nowUs(),
-        row -> {
-          if (row.feed() == feed.key()) {
-            held.remove(row.seq());
-          }
-          return true;
-        });
-    return held;
-  }
-
-  private Cursor loadPlace(ConsumerNotes notes) {
-    ConsumerNotes.Place place = notes.placeOf(consumer);
+  /** Takes the consumer's word, and what it has had of a feed once that is asked for. */
+  private OwedGaps load(Posts posts, ConsumerNotes.Place place, Consumer<Had.FeedName> load) {
     place.marks().forEach(had::addMark);
-    had.addGap(place.gap());
-    return place.floor();
+    return new OwedGaps(
+        posts,
+        consumer,
+        place,
+        feed -> {
+          load.accept(Had.FeedName.of(feed));
+          return had.of(Had.FeedName.of(feed));
+        });
   }
 
   private void load(ConsumerNotes notes, Had.FeedName feed) {

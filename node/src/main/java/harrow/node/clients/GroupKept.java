@@ -106,11 +106,14 @@ final class GroupKept {
     wasAsked = true;
     String consumer = ack.consumer() != null ? ack.consumer() : session.consumerIn(group);
     Had had = acknowledgements.of(consumer);
-    Inbox own = consumer.equals(session.consumerIn(group)) ? session.inboxes.get(group) : null;
-    if ((own == null ? ack.gap() : own.gapAfter(ack)) instanceof Cursor gap) {
+    if (ack.gap() instanceof Cursor gap) {
       had.addGap(gap);
     }
     if (ack.id() instanceof MessageId id) {
+      if (consumer.equals(session.consumerIn(group))
+          && session.inboxes.get(group) instanceof Inbox own) {
+        own.onAcknowledged(id);
+      }
       if (session.inboxes.get(group) instanceof Inbox inbox
           && inbox.takeUnchecked(id) instanceof Digest mark) {
         had.addMark(mark);

@@ -44,13 +44,8 @@ final class Inbox extends PageFeed<PostReader.Page<Cursor>> {
   /** What it was told before that. The store's thread reads this, until a page has come back. */
   private Had handed = new Had();
 
-  /** It is null once some were forgotten, and then no gap counts as had on this connection. */
-  private @Nullable Had unacknowledged = new Had();
-
-  /** The gap that the client has acknowledged last, and the messages that it had yet to by then. */
-  private @Nullable Cursor gap;
-
-  private Had beforeGap = new Had();
+  /** A stopping node waits for these. */
+  private Had unacknowledged = new Had();
 
   private record Live(long nonce, Post post) {}
 
@@ -80,29 +75,21 @@ final class Inbox extends PageFeed<PostReader.Page<Cursor>> {
           (was, next) -> was.post.timeUs() > post.timeUs() ? was : next);
     }
     told.add(id);
-    awaitAcknowledgement(id);
+    unacknowledged.add(id);
   }
 
   void onUncheckedLive(MessageId id, Post post) {
     Digest mark = Had.markOf(id, post);
     told.addMark(mark);
-    awaitAcknowledgement(id);
+    unacknowledged.add(id);
     unchecked.put(id, mark);
     if (unchecked.size() > MAX_UNCHECKED) {
       unchecked.pollFirstEntry();
     }
   }
 
-  private void awaitAcknowledgement(MessageId id) {
-    if (unacknowledged != null) {
-      unacknowledged.add(id);
-    }
-  }
-
   boolean awaitsAcks() {
-    return unacknowledged != null
-        && !unacknowledged.isEmpty()
-        && !session.consumerIn(group).isEmpty();
+    return !unacknowledged.isEmpty() && !session.consumerIn(group).isEmpty();
   }
 
   /** Returns the mark of the copy that the client means by that id, if that was unchecked. */
@@ -110,29 +97,8 @@ final class Inbox extends PageFeed<PostReader.Page<Cursor>> {
     return unchecked.remove(id);
   }
 
-  /**
-   * Returns the gap that counts as had from now on, if any. Its cursor also covers earlier messages
-   * that expire later, so it waits until those have been acknowledged.
-   */
-  @Nullable Cursor gapAfter(KeptRequest.Ack ack) {
-    if (unacknowledged == null) {
-      return null;
-    }
-    if (ack.id() instanceof MessageId id) {
-      unacknowledged.remove(id);
-      beforeGap.remove(id);
-    }
-    if (ack.gap() instanceof Cursor next) {
-      gap = Had.later(gap, next);
-      beforeGap = new Had();
-      beforeGap.addAll(unacknowledged);
-    }
-    if (!beforeGap.isEmpty()) {
-      return null;
-    }
-    Cursor due = gap;
-    gap = null;
-    return due;
+  void onAcknowledged(MessageId id) {
+    unacknowledged.remove(id);
   }
 
   /** During a change of view, a message of the old one may still be delivered live. */
@@ -180,7 +146,7 @@ final class Inbox extends PageFeed<PostReader.Page<Cursor>> {
           continue;
         }
         told.add(message.id());
-        awaitAcknowledgement(message.id());
+        unacknowledged.add(message.id());
       }
       tell(new KeptNotice.Told(entry));
     }
@@ -213,12 +179,10 @@ final class Inbox extends PageFeed<PostReader.Page<Cursor>> {
 
   /** Beyond the budget it goes on as if its client had reconnected, which can only repeat. */
   private void keepToBudget() {
-    int open = unacknowledged == null ? 0 : unacknowledged.size();
-    if (!count(unread.size() + open + beforeGap.size()) || !isInUse()) {
+    if (!count(unread.size() + unacknowledged.size()) || !isInUse()) {
       unread =
           new Unread(session.consumerIn(group), cursor == null ? session.resumedIn(group) : cursor);
-      unacknowledged = open > 0 ? null : unacknowledged;
-      beforeGap = new Had();
+      unacknowledged = new Had();
       end();
     }
   }

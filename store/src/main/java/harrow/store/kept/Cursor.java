@@ -11,8 +11,9 @@ import java.util.regex.Pattern;
  *
  * @param epoch names a run of the node, so that a restored disk is not taken for the one that gave
  *     it
+ * @param gap names what a consumer's gap stands for, and is 0 in any other cursor
  */
-public record Cursor(long epoch, long arrival, Skipped skipped) {
+public record Cursor(long epoch, long arrival, Skipped skipped, long gap) {
   /** The first and the last arrival of the damaged messages that the reader has had to skip. */
   public record Skipped(long first, long last) {
     public static final Skipped NONE = new Skipped(0, 0);
@@ -31,10 +32,16 @@ public record Cursor(long epoch, long arrival, Skipped skipped) {
 
   /** What follows a plus sign is the Java library's. */
   private static final Pattern FORM =
-      Pattern.compile("([0-9a-f]{16})-([0-9]{1,18})(?:-([0-9]{1,18})-([0-9]{1,18}))?(?:\\+.*)?");
+      Pattern.compile(
+          "([0-9a-f]{16})-([0-9]{1,18})(?:-([0-9]{1,18})-([0-9]{1,18}))?"
+              + "(?:-g([0-9a-f]{16}))?(?:\\+.*)?");
 
   public Cursor(long epoch, long arrival) {
-    this(epoch, arrival, Skipped.NONE);
+    this(epoch, arrival, Skipped.NONE, 0);
+  }
+
+  public Cursor ofGap(long name) {
+    return new Cursor(epoch, arrival, skipped, name);
   }
 
   /** Undoes {@link #text}, or throws {@link IllegalArgumentException}. */
@@ -48,15 +55,17 @@ public record Cursor(long epoch, long arrival, Skipped skipped) {
         Long.parseLong(parts.group(2)),
         parts.group(3) == null
             ? Skipped.NONE
-            : new Skipped(Long.parseLong(parts.group(3)), Long.parseLong(parts.group(4))));
+            : new Skipped(Long.parseLong(parts.group(3)), Long.parseLong(parts.group(4))),
+        parts.group(5) == null ? 0 : HexFormat.fromHexDigitsToLong(parts.group(5)));
   }
 
   public String text() {
     String holes = skipped.last == 0 ? "" : "-" + skipped.first + "-" + skipped.last;
-    return HexFormat.of().toHexDigits(epoch) + "-" + arrival + holes;
+    String named = gap == 0 ? "" : "-g" + HexFormat.of().toHexDigits(gap);
+    return HexFormat.of().toHexDigits(epoch) + "-" + arrival + holes + named;
   }
 
-  /** It leaves out what was skipped. */
+  /** It leaves out what was skipped, and the name of a gap. */
   public void write(Writer out) {
     out.id(epoch).number(arrival);
   }

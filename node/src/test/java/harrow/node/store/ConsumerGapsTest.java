@@ -1,0 +1,105 @@
+package harrow.node.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.node.store.Camp.Node;
+import harrow.store.Had;
+import harrow.store.PostReader;
+import harrow.store.Unread;
+import harrow.store.kept.Cursor;
+import harrow.store.kept.LivePost;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No acknowledgement skips a gap, and that of a gap settles just what it stood for (H12). */
+class ConsumerGapsTest extends KeptCamp {
+  @Test
+  void aGapOutlastsTheAcknowledgementOfALaterMessage() {
+    hear(ana, "evacuate", 3);
+    var lasting = hear(bo, "fuel", HOUR_S);
+    hear(bo, "closed", 3);
+    camp.settle();
+    acknowledge(cy, lasting.id("bo"));
+    assertThat(unread(cy)).containsExactly("gap [ana, bo]");
+  }
+
+  @Test
+  void andThatOfALaterGap() {
+    hear(ana, "evacuate", 3);
+    send(bo, "go");
+    hear(bo, "cancel", HOUR_S);
+    bo.kill();
+    meet(List.of(ana, cy), List.of());
+    camp.link(ana, cy);
+    camp.settle();
+    assertThat(unread(cy)).containsExactly("gap [ana]", "out_of_reach [bo]", "cancel");
+    acknowledgeGap(gaps().getLast());
+    assertThat(unread(cy)).containsExactly("gap [ana]", "cancel");
+    acknowledgeGap(gaps().getFirst());
+    assertThat(unread(cy)).containsExactly("cancel");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aGapDoesNotCoverAMessageThatExpiresAfterItWasTold(boolean isAcknowledgedLate) {
+    hear(ana, "order", 60);
+    hear(ana, "ping", 3);
+    camp.settle();
+    Cursor gap = gaps().getFirst();
+    skip(isAcknowledgedLate ? 60 : 0);
+    acknowledgeGap(gap);
+    skip(60);
+    assertThat(unread(cy)).containsExactly("gap [ana]");
+    acknowledgeGap(gaps().getFirst());
+    assertThat(unread(cy)).isEmpty();
+  }
+
+  @Test
+  void norDoesItComeAgainWhenOneThatWasAcknowledgedExpires() {
+    hear(ana, "ping", 3);
+    hear(bo, "unhandled", HOUR_S);
+    var order = hear(ana, "order", 60);
+    camp.settle();
+    Cursor gap = gaps().getFirst();
+    acknowledge(cy, order.id("ana"));
+    skip(60);
+    acknowledgeGap(gap);
+    assertThat(unread(cy)).containsExactly("unhandled");
+    assertThat(told(cy)).as("a follower's").contains("gap [ana]");
+  }
+
+  @Test
+  void aGapCanBeAcknowledgedAfterARestart() {
+    hear(ana, "ping", 3);
+    hear(bo, "pong", 3);
+    camp.settle();
+    Cursor gap = gaps().getFirst();
+    cy.reboot();
+    acknowledgeGap(gap);
+    assertThat(unread(cy)).isEmpty();
+  }
+
+  private LivePost hear(Node author, String text, int keepS) {
+    LivePost live = send(author, text, keepS, "");
+    cy.tell(replica -> deliver(author, live, replica));
+    return live;
+  }
+
+  private List<Cursor> gaps() {
+    return cy
+        .with(replica -> new Unread("").next(replica.kept(), null, new Had(), Long.MAX_VALUE))
+        .entries()
+        .stream()
+        .filter(PostReader.Gap.class::isInstance)
+        .map(gap -> Cursor.parse(gap.cursor().text()))
+        .toList();
+  }
+
+  private void acknowledgeGap(Cursor gap) {
+    Had had = new Had();
+    had.addGap(gap);
+    cy.tell(replica -> Unread.acknowledge(replica.kept(), "", had));
+  }
+}
