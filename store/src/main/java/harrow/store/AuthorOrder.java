@@ -140,6 +140,7 @@ final class AuthorOrder {
       }
       return PostStorage.WAITING;
     }
+    gaps.beforeTelling(feed, post, freshUntilUs);
     forks.onTurn(feed, post, late, freshUntilUs, releasedUs(author));
     return release(feed, post, true);
   }
@@ -415,6 +416,10 @@ final class AuthorOrder {
     String author = held.feed().author.name();
     Post post = held.post();
     boolean isOutOfReach = !hasAuthorsWord(wait, post.timeUs()) && !author.equals(self);
+    if (wait.listing instanceof Listing listing
+        && listing.showsNoneBetween(toldUpToUs(author), post.timeUs())) {
+      gaps.excuse(held.feed(), post, listing);
+    }
     gaps.beforeSkip(held.feed(), post, isOutOfReach);
     if (isOutOfReach) {
       givenUpIn.put(author, reach.view());
@@ -426,12 +431,10 @@ final class AuthorOrder {
 
   private void letThrough(HeldPost held) {
     PostStorage.Row row = held.row();
+    long freshUntilUs = Freshness.load(held.freshness(), records.shelf);
+    gaps.beforeTelling(held.feed(), held.post(), freshUntilUs);
     forks.onTurn(
-        held.feed(),
-        held.post(),
-        held.late(),
-        Freshness.load(held.freshness(), records.shelf),
-        releasedUs(held.feed().author.name()));
+        held.feed(), held.post(), held.late(), freshUntilUs, releasedUs(held.feed().author.name()));
     rows.place(row.feed(), row.seq(), release(held.feed(), held.post(), row.unread()));
     if (row.dueUs() < records.nowUs() + READING_US / 50) {
       long leftUs = held.leftUs(records.nowUs());

@@ -27,9 +27,6 @@ final class Feed {
 
   private static final int RECOUNTED = 2;
 
-  /** Overflow forgets the lowest, whose copies then last for as long as their holders count. */
-  private static final int MAX_GONE_RANGES = 32;
-
   final FeedHeader header;
   final Credential author;
   final Digest id;
@@ -187,21 +184,41 @@ final class Feed {
     return Math.max(mournedSeq + 1, extent.ownFromSeq);
   }
 
+  /**
+   * The bound on the ranges of those that have expired, which has room for all that a reply says.
+   * Overflow forgets the lowest, which {@link ExpiryWord} can work out unless they had keys.
+   */
+  int maxRanges() {
+    return had.ranges() + 3 * Spans.MAX_SPANS;
+  }
+
   /** Returns whether {@link #gone} has gained any. */
   boolean onGone(Spans numbers) {
-    Spans before = gone.copy();
-    gone.addAll(numbers);
-    gone = gone.highest(MAX_GONE_RANGES);
-    Spans news = gone.copy();
-    news.removeAll(before);
-    return !news.isEmpty();
+    Spans news = numbers.copy();
+    news.removeAll(gone);
+    gone.addAll(news);
+    trimGone();
+    return !news.isEmpty() && gone.nextPresent(0) <= news.last();
+  }
+
+  boolean onGone(long seq) {
+    boolean isNews = !gone.contains(seq);
+    gone.add(seq);
+    trimGone();
+    return isNews;
+  }
+
+  private void trimGone() {
+    if (gone.ranges() > maxRanges()) {
+      gone = gone.highest(maxRanges() - Spans.MAX_SPANS / 2);
+    }
   }
 
   /**
    * Whether some number up to {@link #expiredSeq} may be gone for good, and not in {@link #gone}.
    */
   boolean mayHideExpiries() {
-    return gone.ranges() >= MAX_GONE_RANGES || gone.last() < expiredSeq;
+    return gone.ranges() >= Spans.MAX_SPANS || gone.last() < expiredSeq;
   }
 
   /** Whether some node has seen that message expire, or says that it was replaced. */
@@ -301,6 +318,7 @@ final class Feed {
     gaps.write(out, epochUs);
     unordered.write(out);
     repeats.write(out);
+    gaps.expiries.forEach(out::number);
     return out.toBytes();
   }
 
@@ -358,6 +376,9 @@ final class Feed {
     }
     feed.unordered = in.remaining() > 0 ? Spans.readAll(in) : feed.unordered;
     feed.repeats = in.remaining() > 0 ? Spans.readAll(in) : feed.repeats;
+    while (in.remaining() > 0) {
+      feed.gaps.expiries.add(in.number());
+    }
     return feed;
   }
 }

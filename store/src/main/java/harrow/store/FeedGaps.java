@@ -8,18 +8,22 @@ import java.util.EnumMap;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** What {@link KeptGaps} has found of one feed. It is saved with that feed. */
 final class FeedGaps {
   /** For each reason. Overflow forgets the second oldest, and the next stands for it. */
-  private static final int MAX_RAISED = 16;
+  private static final int MAX_RAISED = 32;
 
   /**
    * The gaps' arrivals. Expiries are in {@link Feed#lostArrival}, since a message that is held
    * expires too.
    */
   final Map<GapReason, NavigableSet<Long>> raised = new EnumMap<>(GapReason.class);
+
+  /** The arrivals at which runs of expired messages begin. */
+  final NavigableSet<Long> expiries = new TreeSet<>();
 
   /** The messages that expired before they came here. */
   Spans expired = new Spans();
@@ -39,10 +43,27 @@ final class FeedGaps {
   long goneUs;
 
   void raise(GapReason reason, long arrival) {
-    NavigableSet<Long> all = raised.computeIfAbsent(reason, _ -> new TreeSet<>());
+    addTo(raised.computeIfAbsent(reason, _ -> new TreeSet<>()), arrival);
+  }
+
+  static void addTo(NavigableSet<Long> all, long arrival) {
     if (all.add(arrival) && all.size() > MAX_RAISED) {
       all.remove(all.higher(all.first()));
     }
+  }
+
+  /**
+   * Where a page has the gap for the feed's expiries, or 0 if nowhere.
+   *
+   * @param lastArrival that of the last which counts for its reader
+   */
+  long firstExpiry(long lastArrival, LongPredicate isInPage) {
+    for (long arrival : expiries.headSet(lastArrival)) {
+      if (isInPage.test(arrival)) {
+        return arrival;
+      }
+    }
+    return isInPage.test(lastArrival) ? lastArrival : 0;
   }
 
   @SuppressWarnings("EnumOrdinal")

@@ -124,6 +124,7 @@ final class FeedIntake {
     if (isNews) {
       posts.feeds.touch(feed);
       posts.omissions.onNews(feed);
+      posts.gaps.onExtent(feed);
     }
     return isNews && !posts.mayHold(feed);
   }

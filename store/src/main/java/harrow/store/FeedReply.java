@@ -109,9 +109,11 @@ final class FeedReply {
     }
     reply.part(state);
     if (entitled && !feed.gone.isEmpty()) {
-      Writer gone = new Writer(8).u8(Reply.GONE);
-      feed.gone.write(gone);
-      reply.part(gone);
+      for (Spans numbers : new ExpiryWord(feed, posts.rows).partsFor(theirs, lacking)) {
+        Writer gone = new Writer(8).u8(Reply.GONE);
+        numbers.write(gone);
+        reply.part(gone);
+      }
     }
 
     feed.mayFollowLost |= feed.beganAlone && theirs == null && posts.mayLackOwn();

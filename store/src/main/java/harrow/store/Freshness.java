@@ -24,6 +24,12 @@ public final class Freshness {
     return leftUs <= 0 ? UNKNOWN : atUs + leftUs - Math.ceilDiv(leftUs, Promised.CLOCK_DRIFT);
   }
 
+  /** A message that is fresh until then was not sent before this time. */
+  static long sentFromUs(long untilUs, long lifeUs, long nowUs) {
+    // What was taken off for the drift of its time left says nothing of its age.
+    return untilUs + leftUs(untilUs, nowUs) / Promised.CLOCK_DRIFT - lifeUs;
+  }
+
   static long leftUs(long untilUs, long nowUs) {
     return Math.max(0, untilUs - nowUs);
   }

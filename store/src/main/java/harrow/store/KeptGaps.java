@@ -1,5 +1,6 @@
 package harrow.store;
 
+import static harrow.protocol.station.Agenda.SECOND;
 import static harrow.store.GapReason.DAMAGED;
 import static harrow.store.GapReason.EXPIRED;
 import static harrow.store.GapReason.OUT_OF_REACH;
@@ -10,10 +11,12 @@ import harrow.store.kept.Lineage;
 import harrow.store.kept.Post;
 import harrow.store.kept.Spans;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Raises a gap for every kept message that this device is owed and that its readers go without,
@@ -25,6 +28,9 @@ final class KeptGaps {
 
   /** The feeds that may be owed a gap once the members have given all, and since which view. */
   private final Map<Feed, Long> open = new LinkedHashMap<>();
+
+  /** For each author, a time after which a message that this run has told was surely sent. */
+  private final Map<String, Long> toldSentUs = new HashMap<>();
 
   KeptGaps(Posts posts, Reach reach) {
     this.posts = posts;
@@ -77,10 +83,65 @@ final class KeptGaps {
         pass(each, each.extent.lastSeq);
       }
       if (open.containsKey(each)) {
-        // What a present author no longer has was mostly replaced, which its word has yet to say.
-        judge(each, isOutOfReach || !each.replaced.canBeAny());
+        judge(each, isOutOfReach);
       }
     }
+  }
+
+  /** Takes the author's word for the numbers just before that message, which it does not list. */
+  void excuse(Feed feed, Post post, Listing listing) {
+    if (listing.lossless().get(feed.header.nonce()) instanceof Listing.Run run
+        && feed.replaced.canBeAny()
+        && !feed.gaps.raised.containsKey(DAMAGED)) {
+      Spans skipped = new Spans();
+      long lastHadSeq = feed.had.downFrom(post.seq() - 1, 1).last();
+      skipped.add(
+          Math.max(lastHadSeq + 1, run.firstSeq()), Math.min(post.seq() - 1, run.lastSeq()));
+      posts.onReplaced(feed, skipped);
+    }
+  }
+
+  /**
+   * That message is about to be told. It follows the last that its author's disk had, and so may
+   * still skip the end of another feed.
+   */
+  void beforeTelling(Feed feed, Post post, long freshUntilUs) {
+    String author = feed.author.name();
+    long lifeUs = post.body().keepS() * SECOND;
+    toldSentUs.merge(
+        author, Freshness.sentFromUs(freshUntilUs, lifeUs, posts.records.nowUs()), Math::max);
+    for (Feed other : posts.feeds.of(author)) {
+      if (!other.equals(feed) && passEnd(other, post)) {
+        judge(other, false);
+      }
+    }
+  }
+
+  /** That feed goes further than was known. */
+  void onExtent(Feed feed) {
+    var _ = !feed.isFile() && passEnd(feed, null);
+  }
+
+  /**
+   * Returns whether its last messages are lacking, and surely older than one that is told. Either
+   * their ages show that, or that message names them.
+   */
+  private boolean passEnd(Feed feed, @Nullable Post next) {
+    long endSeq = 0;
+    if (feed.extent.lastSentUs < toldSentUs.getOrDefault(feed.author.name(), Long.MIN_VALUE)) {
+      endSeq = feed.extent.lastSeq;
+    } else if (next != null
+        && next.lineage() != null
+        && next.lineage().previous() instanceof Lineage.Ref ref
+        && ref.nonce() == feed.header.nonce()
+        && !feed.replaced.canBeAny()) {
+      endSeq = ref.seq();
+    }
+    long passedSeq = feed.gaps.passedSeq;
+    if (endSeq > feed.had.last() && !feed.gaps.raised.containsKey(DAMAGED)) {
+      pass(feed, endSeq);
+    }
+    return feed.gaps.passedSeq > passedSeq;
   }
 
   private void pass(Feed feed, long seq) {
@@ -107,26 +168,35 @@ final class KeptGaps {
     }
   }
 
-  private void judge(Feed feed, boolean isFinal) {
+  /**
+   * Raises the gaps that are due for a feed.
+   *
+   * @param hasAll whether no holder within reach has more of it, or more to say of it
+   */
+  private void judge(Feed feed, boolean hasAll) {
     if (!feed.equals(posts.feeds.find(feed.key()))) {
       open.remove(feed);
       return;
     }
-    FeedGaps gaps = feed.gaps;
     mourn(feed);
-    if (isFinal) {
-      open.remove(feed);
-      boolean isVoid = posts.feeds.isVoid(feed);
-      gaps.passedSeq = Math.max(gaps.passedSeq, feed.mayHideExpiries() ? feed.expiredSeq : 0);
-      gaps.passedSeq = Math.max(gaps.passedSeq, isVoid ? feed.extent.lastSeq : 0);
-      boolean isNewlyVoid = isVoid && !gaps.raised.containsKey(REVOKED);
-      if (!lacking(feed, isNewlyVoid ? 1 : gaps.judgedSeq + 1, gaps.passedSeq).isEmpty()) {
-        raise(feed, isVoid ? REVOKED : OUT_OF_REACH);
-      }
-      gaps.judgedSeq = gaps.passedSeq;
-      feed.mournedSeq = feed.expiredSeq;
-      posts.feeds.touch(feed);
+    if (!hasAll && feed.replaced.canBeAny()) {
+      // What a present author no longer has was mostly replaced, which its word has yet to say.
+      return;
     }
+    FeedGaps gaps = feed.gaps;
+    boolean isVoid = posts.feeds.isVoid(feed);
+    if (hasAll || !feed.mayHideExpiries()) {
+      open.remove(feed);
+      gaps.passedSeq = Math.max(gaps.passedSeq, feed.mayHideExpiries() ? feed.expiredSeq : 0);
+      feed.mournedSeq = feed.expiredSeq;
+    }
+    gaps.passedSeq = Math.max(gaps.passedSeq, isVoid ? feed.extent.lastSeq : 0);
+    boolean isNewlyVoid = isVoid && !gaps.raised.containsKey(REVOKED);
+    if (!lacking(feed, isNewlyVoid ? 1 : gaps.judgedSeq + 1, gaps.passedSeq).isEmpty()) {
+      raise(feed, isVoid ? REVOKED : OUT_OF_REACH);
+    }
+    gaps.judgedSeq = gaps.passedSeq;
+    posts.feeds.touch(feed);
   }
 
   /** Raises the gap for the lacking messages that are known to have expired. */
@@ -134,8 +204,10 @@ final class KeptGaps {
     Spans expired = newlyExpired(feed);
     if (!expired.isEmpty()) {
       feed.gaps.expired.addAll(expired);
-      feed.gaps.expired = feed.gaps.expired.highest(Spans.MAX_SPANS);
-      feed.onLost(posts.arrivals.next(true), true);
+      feed.gaps.expired = feed.gaps.expired.highest(feed.maxRanges());
+      long arrival = posts.arrivals.next(true);
+      FeedGaps.addTo(feed.gaps.expiries, arrival);
+      feed.onLost(arrival, true);
       posts.feeds.touch(feed);
     }
   }

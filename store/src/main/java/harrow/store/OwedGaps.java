@@ -75,9 +75,9 @@ final class OwedGaps {
     long afterArrival = posts.arrivals.resolve(toldOf);
     LongPredicate isOpen = arrival -> arrival > afterArrival && isWanted.test(arrival);
     List<Loss> losses = new ArrayList<>();
-    if (isOpen.test(feed.lostUnreadArrival)
-        && new Expiries(posts, feed).anyBesides(settled(posts, feed))) {
-      losses.add(new Loss(feed, GapReason.EXPIRED, feed.lostUnreadArrival, true));
+    long expired = feed.gaps.firstExpiry(feed.lostUnreadArrival, isOpen);
+    if (expired > 0 && new Expiries(posts, feed).anyBesides(settled(posts, feed))) {
+      losses.add(new Loss(feed, GapReason.EXPIRED, expired, true));
     }
     if (isOpen.test(feed.lostFileArrival) && !passed.contains(feed.lostFileArrival)) {
       losses.add(new Loss(feed, GapReason.EXPIRED, feed.lostFileArrival, false));

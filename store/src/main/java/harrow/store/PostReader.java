@@ -102,8 +102,10 @@ public final class PostReader {
     Owed owed =
         (feed, isInPage) -> {
           List<Loss> losses = new ArrayList<>();
-          long expired = cursor == null ? feed.lostUnreadArrival : feed.lostArrival;
-          if (isInPage.test(expired) && (cursor != null || isLostToAll(feed))) {
+          long expired =
+              feed.gaps.firstExpiry(
+                  cursor == null ? feed.lostUnreadArrival : feed.lostArrival, isInPage);
+          if (expired > 0 && (cursor != null || isLostToAll(feed))) {
             losses.add(new Loss(feed, GapReason.EXPIRED, expired, true));
           }
           // A follower's order stays broken although what was out of reach has come since.

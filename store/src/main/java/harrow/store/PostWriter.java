@@ -310,7 +310,7 @@ public final class PostWriter {
     Lineage.Ref previous =
         last == null || last.equals(feed)
             ? null
-            : new Lineage.Ref(last.header.nonce(), last.had.last());
+            : new Lineage.Ref(last.header.nonce(), Math.max(last.had.last(), last.extent.lastSeq));
     long leftUs = body.keepS() * SECOND - ageUs;
     List<Lineage.Ref> replaced =
         body.key().isEmpty()

@@ -205,7 +205,9 @@ final class Posts {
   /** Does all that a new message does to the others, and returns whether it stands itself. */
   private boolean takeIn(Feed feed, Post post, long leftUs) {
     feed.had.add(post.seq());
-    long ageUs = Math.max(0, post.body().keepS() * SECOND - leftUs);
+    // A send's own date may be earlier than its saving, which is what orders it.
+    long ageUs =
+        feed.inFlight.contains(post.seq()) ? 0 : Math.max(0, post.body().keepS() * SECOND - leftUs);
     var _ = feed.extent.reach(post.seq(), records.nowUs() - ageUs);
     amendments.onMessage(feed);
     reach.outsiders.onChanged();
@@ -476,12 +478,13 @@ final class Posts {
    */
   void onLost(Feed feed, PostStorage.Row row) {
     if (!feed.repeats.contains(row.seq())) {
+      if (!feed.gone.contains(row.seq() - 1)) {
+        FeedGaps.addTo(feed.gaps.expiries, row.arrival());
+      }
       feed.onLost(row.arrival(), row.unread() && row.arrival() > arrivals.read());
     }
     feed.replaced.onExpired(row.seq());
-    Spans number = new Spans();
-    number.add(row.seq());
-    var _ = feed.onGone(number);
+    owesOffer |= feed.onGone(row.seq()) && row.seq() <= feed.withheldSeq;
     var _ = noteExpired(feed, row.seq());
   }
 }

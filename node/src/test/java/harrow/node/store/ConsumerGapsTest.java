@@ -26,7 +26,16 @@ class ConsumerGapsTest extends KeptCamp {
   }
 
   @Test
-  void andThatOfALaterGap() {
+  void itComesBeforeTheFirstMessageThatSkipsIt() {
+    hear(ana, "go", 3);
+    hear(ana, "cancel", HOUR_S);
+    hear(ana, "ping", 3);
+    camp.settle();
+    assertThat(List.of(unread(cy), told(cy))).containsOnly(List.of("gap [ana]", "cancel"));
+  }
+
+  @Test
+  void noGapIsCoveredByALaterOne() {
     hear(ana, "evacuate", 3);
     send(bo, "go");
     hear(bo, "cancel", HOUR_S);

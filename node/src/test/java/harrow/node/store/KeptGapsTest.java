@@ -1,10 +1,15 @@
 package harrow.node.store;
 
 import static harrow.protocol.station.Agenda.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.node.store.Camp.Node;
+import harrow.protocol.api.Payload;
+import harrow.protocol.api.Priority;
+import harrow.store.kept.Body;
 import harrow.store.kept.Cursor;
+import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -95,6 +100,84 @@ class KeptGapsTest extends KeptCamp {
     passDays(30);
     assertThat(words(after(bo, followed))).containsExactly("gap [ana]");
     assertThat(unread(bo)).containsExactly("gap [ana]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatIsLostWithItsAuthorsDiskIsAGapBeforeItsNext(boolean comesLive) throws IOException {
+    for (int i = 0; i < 20; i++) {
+      send(ana, "%-60000d".formatted(i));
+    }
+    camp.link(ana, bo);
+    while (held(bo).isEmpty()) {
+      camp.runFor(camp.stepUs);
+    }
+    empty(ana, 0);
+    camp.link(ana, bo, cy);
+    camp.settle();
+    int fetched = held(bo).size();
+    assertThat(fetched).isLessThan(20);
+
+    var later = send(ana, "later", 300 * DAY_S, "");
+    if (comesLive) {
+      List.of(bo, cy).forEach(node -> node.tell(replica -> deliver(ana, later, replica)));
+    }
+    camp.settle();
+    assertThat(List.of(told(bo), unread(bo), told(cy)))
+        .map(all -> all.subList(fetched, all.size()))
+        .containsOnly(List.of("out_of_reach [ana]", "later"));
+    assertThat(lacking(bo)).containsExactly("out_of_reach [ana]");
+  }
+
+  @Test
+  void oneThatHadNoLiveCopyAndWasReplacedIsNone() {
+    camp.link(ana, bo, cy);
+    camp.settle();
+    sendLive("first", true);
+    sendLive("second", false);
+    sendLive("third", true);
+    camp.runFor(30 * SECOND);
+    assertThat(List.of(told(bo), told(cy))).containsOnly(List.of("third"));
+    assertThat(List.of(lacking(bo), lacking(cy))).containsOnly(List.of());
+  }
+
+  /** Nobody makes an offer for it. */
+  private void sendLive(String text, boolean arrives) {
+    var body = new Body(new Payload(text.getBytes(UTF_8), true), HOUR_S, "position", null);
+    var live = ana.with(replica -> replica.kept().writer().send(body, Priority.NORMAL, null));
+    for (Node node : arrives ? List.of(ana, bo, cy) : List.of(ana)) {
+      node.tell(replica -> deliver(ana, live, replica));
+    }
+  }
+
+  @Test
+  void oneThatWasWithheldIsKnownToHaveExpiredAlthoughALaterOneExpiredFirst() {
+    camp.link(ana, bo, cy);
+    camp.settle();
+    var overdue = send(ana, "overdue", 4, "");
+    ana.tell(replica -> replica.kept().live().backdate(overdue.id("ana"), 5 * SECOND));
+    for (var live : List.of(send(ana, "brief", 3, ""), send(ana, "lasting"))) {
+      List.of(bo, cy).forEach(node -> deliver(ana, live, node));
+    }
+    camp.runFor(30 * SECOND);
+    assertThat(List.of(lacking(bo), lacking(cy))).containsOnly(List.of("gap [ana]"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {50, 8000})
+  void manyThatHaveExpiredAmongLastingOnesAreNotOutOfReach(int pairs) {
+    ana.tell(replica -> {
+      for (int i = 0; i < pairs; i++) {
+        send(ana, replica, "brief", 3, "");
+        send(ana, replica, "lasting", HOUR_S, "");
+      }
+    });
+    camp.settle();
+    camp.link(ana, bo, cy);
+    camp.runFor(60 * SECOND);
+    assertThat(held(cy)).hasSize(pairs);
+    assertThat(List.of(lacking(bo), lacking(cy))).containsOnly(List.of("gap [ana]"));
+    assertThat(told(cy).stream().distinct()).containsExactly("gap [ana]", "lasting");
   }
 
   private void passDays(int days) {
