@@ -8,7 +8,11 @@ import harrow.store.PostReader;
 import harrow.store.Unread;
 import harrow.store.kept.Cursor;
 import harrow.store.kept.LivePost;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
 import java.util.List;
+import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -88,6 +92,36 @@ class ConsumerGapsTest extends KeptCamp {
     cy.reboot();
     acknowledgeGap(gap);
     assertThat(unread(cy)).isEmpty();
+  }
+
+  /**
+   * The files are from ae18ae94. Cy's consumer had acknowledged a gap for ana and her message
+   * "handled". Ana had replaced "open" by a message that has expired, and cy had yet to hear of it.
+   */
+  @Test
+  void storesOfTheEarlierBuildKeepTheirGapsAcknowledgementsAndTombstones() throws IOException {
+    bo.kill();
+    for (Node node : List.of(ana, cy)) {
+      // The file is made by its first write.
+      node.put("road", "open");
+      node.kill();
+      String name = "format-4-" + node.identity.name() + ".db.gz";
+      try (InputStream in = new GZIPInputStream(getClass().getResourceAsStream(name))) {
+        Files.write(node.file(), in.readAllBytes());
+      }
+      node.reboot();
+    }
+    meet(List.of(ana, cy), List.of());
+    assertThat(unread(cy)).containsExactly("open", "gap [bo]", "out_of_reach [bo]", "cancel");
+    assertThat(told(cy))
+        .containsExactly("gap [ana, bo]", "handled", "open", "out_of_reach [bo]", "cancel");
+    gaps().forEach(this::acknowledgeGap);
+    assertThat(unread(cy)).containsExactly("open", "cancel");
+
+    camp.link(ana, cy);
+    camp.settle();
+    assertThat(unread(cy)).containsExactly("cancel", "gap [ana]");
+    assertThat(cy.summary.messages()).as("\"handled\" and \"cancel\"").isEqualTo(2);
   }
 
   private LivePost hear(Node author, String text, int keepS) {
