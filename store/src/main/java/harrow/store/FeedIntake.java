@@ -117,9 +117,9 @@ final class FeedIntake {
   /** Returns whether a device that may not hold the feed has news of it to pass on (H11). */
   private boolean onExtent(Feed feed, Reader in) {
     Posts posts = kept.posts();
+    long cameUs = posts.records.nowUs() - posts.records.waitedUs();
     boolean isNews =
-        feed.extent.reach(
-            in.upTo(Spans.MAX_SEQ), posts.records.nowUs() - LiveRecord.readAgeMs(in) * MS);
+        feed.extent.reach(in.upTo(Spans.MAX_SEQ), cameUs - LiveRecord.readAgeMs(in) * MS);
     var _ = posts.amendments.take(feed, new Addendum(in.blob()));
     if (isNews) {
       posts.feeds.touch(feed);

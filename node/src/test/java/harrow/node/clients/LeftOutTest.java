@@ -269,6 +269,28 @@ class LeftOutTest {
     assertThat(toldTo(reader)).isEmpty();
   }
 
+  @Test
+  void norIfTheWordOfItsAgeWaitsForASlowDisk() {
+    heal();
+    keep("before");
+    disks.get("dan").hangs = true;
+    Client reader = follow();
+    reader.awaitMembers(3);
+    // An author that has been in each of its views would have known of it.
+    net.cutOff.add(cy);
+    reader.awaitMembers(2);
+    net.cutOff.clear();
+    for (int turn = 0; turn < 30; turn++) {
+      pass(3);
+      disks.get("dan").hangs = false;
+      net.runFor(1);
+      disks.get("dan").hangs = true;
+    }
+    disks.get("dan").hangs = false;
+    pass(30);
+    assertThat(toldTo(reader)).isEmpty();
+  }
+
   /** The author's disk is the same as if it had kept the message later, and been off for less. */
   @Test
   void oneThatJoinedWhileEveryHolderWasOffIsToldThatItMayHaveBelonged() {
