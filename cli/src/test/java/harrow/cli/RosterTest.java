@@ -12,6 +12,7 @@ import harrow.node.fleet.FleetList;
 import harrow.node.settings.ConfigFile;
 import harrow.node.settings.FleetOptions;
 import harrow.node.settings.Options;
+import harrow.node.settings.Settings;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -19,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -424,6 +426,41 @@ class RosterTest {
     assertThat(settings("device").groups()).containsExactly("boats");
     assertThat(refused("install ~/stick --to ~/device")).contains("has a later credential");
     assertThat(refused("install ~/keys/ben --to ~/device")).contains("never overwritten");
+  }
+
+  @Test
+  void aNodeStillHasTheCredentialOfAGroupThatItHasLost() throws IOException {
+    succeed(APPLY);
+    succeed(INSTALL);
+    roster("name,groups,join\nana,boats,\n");
+    assertThat(run(APPLY + " --no-preload").exit()).isZero();
+    Files.delete(home.resolve("keys/ana/peers"));
+    Files.delete(home.resolve("device/credentials/peers"));
+
+    succeed(INSTALL);
+
+    Identity started =
+        Settings.check(ConfigFile.read(home.resolve("device/harrow.toml"))).identity();
+    assertThat(started.latest().grants()).containsExactly("boats");
+    assertThat(started.hasLost("medics")).isTrue();
+  }
+
+  @Test
+  void aNodeStartsOnSettingsThatOnlyACarriedCredentialGrants() throws IOException {
+    succeed(APPLY);
+    succeed(INSTALL);
+    succeed("grant ~/ca --groups evac ~/keys/ana");
+    String carried = Base64.getEncoder().encodeToString(identity("keys/ana").credential().encode());
+    Files.writeString(
+        home.resolve("device/credentials/assigned"),
+        "{\"format\":1,\"device\":\"ana\",\"credential\":\"%s\",\"groups\":{}}".formatted(carried));
+    Path file = home.resolve("device/harrow.toml");
+    Files.writeString(file, Files.readString(file).replace("'medics'", "'evac'"));
+
+    Settings settings = Settings.check(ConfigFile.read(file));
+
+    assertThat(settings.groups()).containsExactly("evac");
+    assertThat(settings.identity().pass()).isPresent();
   }
 
   @Test

@@ -137,6 +137,11 @@ public final class Credential {
     return parse(other).filter(claim -> claim.follows(generation)).isPresent();
   }
 
+  /** The generation that the bytes, which are not checked, claim to be a credential of. */
+  public static Optional<Integer> generationIn(byte[] encoded) {
+    return parse(encoded).map(Credential::generation);
+  }
+
   /** Whether it {@link #follows} that one, for the same name and keys, and takes no grant away. */
   public boolean widens(Credential earlier) {
     return follows(earlier.generation) && hasKeysOf(earlier) && grantsAllOf(earlier);

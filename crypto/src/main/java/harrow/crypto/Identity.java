@@ -7,6 +7,9 @@ import java.util.stream.Stream;
 
 /** What an enrolled device holds: its key, its credential, and the authority that it trusts. */
 public final class Identity {
+  /** How many {@link #earlier} credentials a device uses, and its peers hold. */
+  public static final int MAX_EARLIER = 4;
+
   private final DeviceKey key;
   private final Credential credential;
   private final Authority authority;
@@ -16,8 +19,10 @@ public final class Identity {
   /** Each widens the one before, so there are fewer than {@link Credential#BLOCK}. */
   private final List<Credential> wider;
 
+  private final List<Credential> earlier;
+
   Identity(DeviceKey key, Credential credential, Authority authority, Optional<Pass> pass) {
-    this(key, credential, authority, pass, Bundle.EMPTY, List.of());
+    this(key, credential, authority, pass, Bundle.EMPTY, List.of(), List.of());
   }
 
   private Identity(
@@ -26,7 +31,9 @@ public final class Identity {
       Authority authority,
       Optional<Pass> pass,
       Bundle peers,
-      List<Credential> wider) {
+      List<Credential> wider,
+      List<Credential> earlier) {
+    this.earlier = earlier;
     this.wider = wider;
     this.pass = pass;
     this.peers = peers;
@@ -59,7 +66,7 @@ public final class Identity {
 
   /** The bundle must be of this device's authority. */
   public Identity withPeers(Bundle others) {
-    return new Identity(key, credential, authority, pass, others, wider);
+    return new Identity(key, credential, authority, pass, others, wider, earlier);
   }
 
   /** The credentials that it has taken besides {@link #credential}, the latest last. */
@@ -99,26 +106,70 @@ public final class Identity {
         authority,
         pass,
         peers,
-        Stream.concat(wider.stream(), Stream.of(next)).toList());
+        Stream.concat(wider.stream(), Stream.of(next)).toList(),
+        earlier);
+  }
+
+  /**
+   * This identity as it would start with a later credential in the place of its own.
+   *
+   * @param passFile the content of the {@link Pass}'s file, if that came with it
+   * @throws IllegalArgumentException with a reason for a person, if the device would lose by that
+   */
+  public Identity restartedWith(Credential next, byte[] passFile) {
+    if (!next.isLaterOfSameDevice(credential) || !next.grantsAllOf(latest())) {
+      throw new IllegalArgumentException(
+          next.hasKeysOf(credential)
+              ? "that credential is earlier than the one in use, or lacks groups that it grants"
+              : "that credential is for another name or key");
+    }
+    Optional<Pass> its =
+        Pass.open(passFile, key, next, authority).or(() -> pass.filter(it -> it.goesWith(next)));
+    if (pass.isPresent() && its.isEmpty()) {
+      throw new IllegalArgumentException(
+          "that credential needs the file `pass` that was written with it");
+    }
+    return new Identity(key, next, authority, its, peers, List.of(), earlier);
+  }
+
+  /**
+   * Credentials that it had before, the latest first. They grant groups that it has since lost, and
+   * serve only to leave those, and to hand over what it has saved there (G17).
+   */
+  public List<Credential> earlier() {
+    return earlier;
+  }
+
+  public Identity withEarlier(List<Credential> latestFirst) {
+    List<Credential> own =
+        latestFirst.stream().filter(credential::isLaterOfSameDevice).limit(MAX_EARLIER).toList();
+    return new Identity(key, credential, authority, pass, peers, wider, own);
+  }
+
+  /** Whether only an {@link #earlier} credential grants that group. */
+  public boolean hasLost(String group) {
+    return !earlier.isEmpty() && !latest().grants(group) && in(group).credential.grants(group);
   }
 
   /** The identity as it acts in a group: under the first of its credentials to grant that. */
   public Identity in(String group) {
-    if (!wider.isEmpty() && !credential.grants(group)) {
-      for (Credential each : wider) {
-        if (each.grants(group)) {
-          return new Identity(key, each, authority, pass, peers, List.of());
-        }
-      }
+    if ((wider.isEmpty() && earlier.isEmpty()) || credential.grants(group)) {
+      return this;
     }
-    return this;
+    return Stream.concat(wider.stream(), earlier.stream())
+        .filter(each -> each.grants(group))
+        .findFirst()
+        .map(this::as)
+        .orElse(this);
+  }
+
+  private Identity as(Credential other) {
+    return new Identity(key, other, authority, pass, peers, List.of(), List.of());
   }
 
   /** The identity under that credential if it is a later one of this device, or else as it is. */
   public Identity under(Credential other) {
-    return other.isLaterOfSameDevice(credential)
-        ? new Identity(key, other, authority, pass, peers, List.of())
-        : this;
+    return other.isLaterOfSameDevice(credential) ? as(other) : this;
   }
 
   /** A 64-byte signature that {@link Credential#verify} accepts under the same label only. */

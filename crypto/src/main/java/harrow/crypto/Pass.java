@@ -35,19 +35,39 @@ public record Pass(Credential credential, FleetKey fleetKey) {
       return Optional.empty();
     }
     byte[] both = TextFiles.readLine(file, KIND);
-    int split = Math.min(FleetKey.SEALED_BYTES, both.length);
-    Credential shown =
-        authority
-            .check(Arrays.copyOfRange(both, split, both.length))
-            .orElseThrow(() -> TextFiles.damaged(file));
-    if (!key.owns(shown)
-        || !shown.name().equals(own.name())
-        || (shown.generation() != own.generation() && !own.follows(shown.generation()))) {
+    Credential shown = shownIn(both, authority).orElseThrow(() -> TextFiles.damaged(file));
+    if (!fits(shown, own)) {
       return Optional.empty();
     }
-    FleetKey fleetKey =
-        FleetKey.open(authority, key.dhSecret(), Arrays.copyOf(both, split))
-            .orElseThrow(() -> TextFiles.damaged(file));
-    return Optional.of(new Pass(shown, fleetKey));
+    return Optional.of(open(both, key, own, authority).orElseThrow(() -> TextFiles.damaged(file)));
+  }
+
+  /** The content of the file beside that credential's, unchecked, or nothing if there is none. */
+  public static byte[] beside(Path credential) throws CredentialException {
+    Path file = credential.resolveSibling(FILE);
+    return Files.exists(file) ? TextFiles.readLine(file, KIND) : new byte[0];
+  }
+
+  /** Empty unless that content is sound, and goes with the device's credential. */
+  static Optional<Pass> open(byte[] both, DeviceKey key, Credential own, Authority authority) {
+    return shownIn(both, authority)
+        .filter(shown -> fits(shown, own))
+        .flatMap(shown ->
+            FleetKey.open(authority, key.dhSecret(), Arrays.copyOf(both, FleetKey.SEALED_BYTES))
+                .map(fleetKey -> new Pass(shown, fleetKey)));
+  }
+
+  private static Optional<Credential> shownIn(byte[] both, Authority authority) {
+    int split = Math.min(FleetKey.SEALED_BYTES, both.length);
+    return authority.check(Arrays.copyOfRange(both, split, both.length));
+  }
+
+  boolean goesWith(Credential own) {
+    return fits(credential, own);
+  }
+
+  private static boolean fits(Credential shown, Credential own) {
+    return shown.hasKeysOf(own)
+        && (shown.generation() == own.generation() || own.follows(shown.generation()));
   }
 }

@@ -3,6 +3,7 @@ package harrow.node;
 import harrow.crypto.Credential;
 import harrow.crypto.CredentialException;
 import harrow.crypto.CredentialFiles;
+import harrow.crypto.CredentialHistory;
 import harrow.crypto.Identity;
 import harrow.node.clients.Switchboard;
 import harrow.node.settings.Settings;
@@ -16,6 +17,7 @@ import java.util.function.LongConsumer;
 /** Reads the node's credential again, and gives a wider one to the protocol and the store (G11). */
 final class OwnCredential implements Switchboard.Reloader {
   private final Path file;
+  private final Path state;
   private final Protocol protocol;
   private final StoreThread store;
   private final Consumer<LongConsumer> loop;
@@ -24,18 +26,30 @@ final class OwnCredential implements Switchboard.Reloader {
   private Credential inFile;
 
   OwnCredential(
-      Settings settings,
-      Protocol protocol,
-      StoreThread store,
-      Consumer<LongConsumer> loop,
-      Log log) {
+      Settings settings, Protocol protocol, StoreThread store, Consumer<LongConsumer> loop, Log log)
+      throws CredentialException {
+    state = settings.state();
     file = settings.credentials().resolve(CredentialFiles.CREDENTIAL);
     identity = settings.identity();
-    inFile = identity.credential();
+    inFile = CredentialFiles.loadCredential(file, identity.authority());
     this.protocol = protocol;
     this.store = store;
     this.loop = loop;
     this.log = log;
+    remember(identity.credential());
+  }
+
+  /** A later credential may lack one of its groups. It returns at once, since the disk may hang. */
+  private void remember(Credential held) {
+    Runnable write =
+        () -> {
+          try {
+            CredentialHistory.add(state, held);
+          } catch (CredentialException e) {
+            log.warn("the state directory has no copy of the credential: " + e.getMessage());
+          }
+        };
+    Thread.ofPlatform().name("credential").daemon().start(write);
   }
 
   Identity identity() {
@@ -82,6 +96,7 @@ final class OwnCredential implements Switchboard.Reloader {
     identity = identity.widenedBy(wider);
     store.widen(identity);
     protocol.widen(nowUs, wider);
+    remember(wider);
     log.info("widened generation=" + wider.generation() + " grants=" + String.join(",", grants()));
   }
 }

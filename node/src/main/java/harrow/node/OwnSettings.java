@@ -45,6 +45,8 @@ final class OwnSettings implements Switchboard.Reloader {
   }
 
   void start(long nowUs) {
+    switchboard.stayAfterJoins(group -> latest.options().groups().contains(group));
+    switchboard.windUp(group -> credential.identity().hasLost(group));
     fleet.start(nowUs, first.options().groups());
     take(nowUs, first);
   }

@@ -59,9 +59,12 @@ final class Groups {
     return byName.get(name);
   }
 
+  /** An earlier credential will do, unless it is void (G17). */
   void requireGranted(String name) {
     Credential credential = station.credentials.own().latest();
-    if (!credential.grants(Names.checkGroup(name))) {
+    Credential there = station.identityIn(Names.checkGroup(name)).credential();
+    if (!credential.grants(name)
+        && (!there.grants(name) || station.revocations.covers(there.name(), there.generation()))) {
       throw new IllegalArgumentException(
           "this node was not granted the group "
               + name

@@ -3,35 +3,44 @@ package harrow.protocol;
 import harrow.crypto.Credential;
 import harrow.protocol.frame.DeviceFrame.Widened;
 import harrow.protocol.frame.Frame;
+import harrow.protocol.link.EarlierGrants;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
 import harrow.protocol.service.Service;
 import harrow.protocol.station.Station;
 import harrow.protocol.wire.MalformedException;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * G11: a running node takes a wider credential. Later handshakes carry it, and this shows it to the
- * peers that have a session already, but for relays (S18).
+ * peers that have a session already, but for relays (S18). It shows the node's earlier credentials
+ * likewise (G17).
  */
 final class Widening implements Service {
   private final Station station;
   private final Links links;
   private final Set<Link> told = new HashSet<>();
-  private @Nullable Widened news;
+  private List<Widened> news;
 
   Widening(Station station, Links links) {
     this.station = station;
     this.links = links;
+    news = earlier().toList();
+  }
+
+  private Stream<Widened> earlier() {
+    return station.identity.earlier().stream().map(each -> new Widened(each.encode()));
   }
 
   /** Throws {@link IllegalArgumentException}, with the reason, unless it widens the one in use. */
   void take(Credential wider) {
     station.credentials.widenOwn(wider);
     links.present(wider);
-    news = new Widened(wider.encode());
+    news = Stream.concat(Stream.of(new Widened(wider.encode())), earlier()).toList();
     told.clear();
     // At once, so that it is ahead of the first frames of any group that it grants.
     poll();
@@ -39,19 +48,19 @@ final class Widening implements Service {
 
   @Override
   public void poll() {
-    if (news != null) {
+    if (!news.isEmpty()) {
       links.all().forEach(this::onAnswer);
     }
   }
 
   @Override
   public void onAnswer(Link link) {
-    if (news != null
+    if (!news.isEmpty()
         && link.hasSession()
         && !link.hasNoGrants()
         && !link.isDown()
         && told.add(link)) {
-      news.sendTo(link);
+      news.forEach(each -> each.sendTo(link));
     }
   }
 
@@ -62,17 +71,29 @@ final class Widening implements Service {
 
   @Override
   public void onFrame(Link from, Frame frame) {
-    if (frame instanceof Widened(byte[] encoded)
-        && from.credential() instanceof Credential proved
-        && proved.seemsFollowedBy(encoded)) {
-      Credential shown = station.identity.authority().check(encoded).orElse(null);
-      if (shown == null || !shown.widens(proved)) {
-        // Each costs a signature check, so the rest of what the peer has queued is dropped.
-        from.abandon();
-        throw new MalformedException("not a wider credential of this peer");
-      }
-      station.credentials.add(shown);
-      from.widen(shown);
+    if (!(frame instanceof Widened(byte[] encoded))
+        || !(from.credential() instanceof Credential proved)) {
+      return;
     }
+    if (proved.seemsFollowedBy(encoded)) {
+      from.widen(check(from, encoded, shown -> shown.widens(proved)));
+    } else if (Credential.generationIn(encoded).orElse(null) instanceof Integer generation
+        && generation < proved.generation()
+        && !from.hasNoGrants()
+        && !station.revocations.covers(proved.name(), generation)
+        && EarlierGrants.lacks(from, generation)) {
+      EarlierGrants.add(from, check(from, encoded, proved::isLaterOfSameDevice));
+    }
+  }
+
+  private Credential check(Link from, byte[] encoded, Predicate<Credential> isPeers) {
+    Credential shown = station.identity.authority().check(encoded).orElse(null);
+    if (shown == null || !isPeers.test(shown)) {
+      // Each costs a signature check, so the rest of what the peer has queued is dropped.
+      from.abandon();
+      throw new MalformedException("not a wider or an earlier credential of this peer");
+    }
+    station.credentials.add(shown);
+    return shown;
   }
 }

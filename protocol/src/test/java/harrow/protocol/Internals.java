@@ -130,7 +130,7 @@ public final class Internals {
 
   /** As if the authority were restored from a copy that is older than that name. */
   public static void forget(CertificateAuthority authority, String name) {
-    Internals.<Map<?, ?>>read(authority, "ledger").remove(name);
+    Internals.<Map<?, ?>>read(authority, "ledger", "entries").remove(name);
   }
 
   private Group group(String name) {

@@ -9,6 +9,7 @@ import harrow.crypto.BundleFiles;
 import harrow.crypto.Credential;
 import harrow.crypto.CredentialException;
 import harrow.crypto.CredentialFiles;
+import harrow.crypto.CredentialHistory;
 import harrow.crypto.Identity;
 import harrow.crypto.Inheritance;
 import harrow.crypto.Pass;
@@ -77,7 +78,7 @@ final class InstallCommand implements Callable<Integer> {
     Optional<FleetList> list =
         Files.exists(listFile) ? Optional.of(FleetList.read(listFile)) : Optional.empty();
 
-    copyCredentials(target, owner);
+    copyCredentials(identity.credential(), target, owner);
     PrintWriter say = spec.commandLine().getOut();
     say.println("installed the credentials of " + identity.name() + " in " + target);
     if (list.isPresent()) {
@@ -157,9 +158,15 @@ final class InstallCommand implements Callable<Integer> {
   }
 
   /** What the node has written there, such as its revocations, stays. */
-  private void copyCredentials(Path target, Optional<UserPrincipal> owner) throws IOException {
+  private void copyCredentials(Credential offered, Path target, Optional<UserPrincipal> owner)
+      throws IOException {
     TextFiles.createDirectories(target);
     TextFiles.sweep(target);
+    // With it the node can still leave a group that the new one lacks, and hand over what it holds.
+    if (installedIn(target).orElse(null) instanceof Identity present
+        && !offered.grantsAllOf(present.credential())) {
+      CredentialHistory.add(target, present.credential());
+    }
     for (String name : PUBLIC_FILES) {
       if (Files.exists(source.resolve(name))) {
         TextFiles.writePublic(target.resolve(name), Files.readAllBytes(source.resolve(name)));

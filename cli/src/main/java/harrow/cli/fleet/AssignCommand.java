@@ -7,18 +7,20 @@ import harrow.client.Payload;
 import harrow.client.Put;
 import harrow.client.Status;
 import harrow.client.Stored;
-import harrow.crypto.Credential;
 import harrow.crypto.Names;
+import harrow.node.fleet.Board;
 import harrow.node.fleet.FleetList;
 import harrow.node.fleet.Instruction;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -97,7 +99,7 @@ public final class AssignCommand implements Callable<Integer> {
     Status status = desk.status();
     FleetList list = desk.list(status);
     List<FleetList.Device> chosen = choose(status, list);
-    Map<String, Credential> wider =
+    Map<String, Instruction.Widen> wider =
         WiderCredentials.find(
             credentials, chosen.stream().map(FleetList.Device::name).toList(), joins);
     Map<String, List<FleetList.Device>> byGroup =
@@ -115,7 +117,8 @@ public final class AssignCommand implements Callable<Integer> {
     Desk.doubts(status).forEach(doubt -> System.err.println("warning: " + doubt));
     Tally tally = new Tally();
     for (List<String> groups : Lookout.lotsOf(List.copyOf(byGroup.keySet()))) {
-      try (Lookout lookout = new Lookout(desk.node.socket(), list, groups, clock)) {
+      try (Lookout lookout =
+          new Lookout(desk.node.socket(), list, withFormer(groups, byGroup), clock)) {
         if (instructs()) {
           List<Draft> drafts = new ArrayList<>();
           groups.stream()
@@ -137,6 +140,18 @@ public final class AssignCommand implements Callable<Integer> {
       tally.lines().forEach(System.out::println);
     }
     return tally.exitStatus();
+  }
+
+  /**
+   * An instruction must outrank those at its device's former sites, so their copies are read too.
+   */
+  private List<String> withFormer(
+      List<String> groups, Map<String, List<FleetList.Device>> byGroup) {
+    return instructs()
+        ? Lookout.withFormer(
+            groups,
+            groups.stream().flatMap(it -> byGroup.getOrDefault(it, List.of()).stream()).toList())
+        : groups;
   }
 
   private boolean instructs() {
@@ -173,10 +188,11 @@ public final class AssignCommand implements Callable<Integer> {
   private record Draft(String fleet, Instruction instruction) {}
 
   /** If the command is killed among these, the device has left no group for one that it lacks. */
-  private List<Draft> draftsFor(FleetList.Device device, String me, Map<String, Credential> wider) {
+  private List<Draft> draftsFor(
+      FleetList.Device device, String me, Map<String, Instruction.Widen> wider) {
     Map<String, Instruction.Wish> byGroup = new LinkedHashMap<>();
-    if (wider.get(device.name()) instanceof Credential credential) {
-      byGroup.put("", Instruction.Widen.to(credential.encode()));
+    if (wider.get(device.name()) instanceof Instruction.Widen credential) {
+      byGroup.put("", credential);
     }
     joins.forEach(group -> byGroup.put(group, new Instruction.Join()));
     leaves.forEach(group -> byGroup.put(group, new Instruction.Leave(joins)));
@@ -189,9 +205,11 @@ public final class AssignCommand implements Callable<Integer> {
   private void instruct(Lookout lookout, List<Draft> drafts, Tally tally)
       throws IOException, InterruptedException {
     long endMs = clock.nowMs() + (long) (waitS * 1000);
-    lookout.settle(MEETING);
+    Set<String> homes = drafts.stream().map(Draft::fleet).collect(Collectors.toSet());
+    lookout.settle(MEETING, at -> homes.contains(at.group));
     lookout.requireAdmitted();
-    Map<String, List<Instruction.Given>> given = store(lookout, drafts);
+    Map<String, List<Instruction.Given>> given =
+        store(lookout, lookout.read(all -> timed(drafts, all)));
     if (!json) {
       System.err.println("saved on this node's disk; waiting for answers");
     }
@@ -204,9 +222,16 @@ public final class AssignCommand implements Callable<Integer> {
     tally.addAll(lookout.read(all -> all.stream().flatMap(at -> errandsAt(at, given)).toList()));
   }
 
+  private static List<Draft> timed(List<Draft> drafts, Collection<Outpost> all) {
+    long wallUs = System.currentTimeMillis() * 1000;
+    List<Board> boards = all.stream().map(at -> at.board).toList();
+    return drafts.stream()
+        .map(it -> new Draft(it.fleet, it.instruction.at(wallUs, boards)))
+        .toList();
+  }
+
   private static Stream<Errand> errandsAt(Outpost at, Map<String, List<Instruction.Given>> given) {
-    return given.getOrDefault(at.group, List.of()).stream()
-        .map(each -> new Errand(each, at.board.answerTo(each)));
+    return given.getOrDefault(at.group, List.of()).stream().map(each -> Errand.of(at.board, each));
   }
 
   /** Returns them by their fleet groups, once all are on the node's disk. */

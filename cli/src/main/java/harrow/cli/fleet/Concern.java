@@ -12,6 +12,7 @@ enum Concern {
   STALE(seen -> seen.state() == Sighting.State.STALE),
   OWN_MACHINE(says(it -> !it.troubles().isEmpty())),
   REFUSED(owes(Errand::isRefused)),
+  STRANDED(owes(Errand::isStranded)),
   WAITING(owes(Errand::isWaiting)),
   /** It comes last, since one silent device has all its groups' members miss it. */
   MISSES(says(it -> it.missing() > 0)),

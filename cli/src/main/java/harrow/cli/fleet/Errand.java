@@ -6,6 +6,7 @@ import harrow.node.fleet.Answer;
 import harrow.node.fleet.Board;
 import harrow.node.fleet.Instruction;
 import harrow.node.fleet.Instruction.Given;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -14,12 +15,22 @@ import java.util.stream.Stream;
 
 /** An instruction, and what its device has said of it so far. */
 record Errand(Given given, Optional<Answer> answer) {
+  static Errand of(Board board, Given given) {
+    if (board.crossing(given).filter(it -> it.rank().isAfter(given.rank())).isPresent()) {
+      String reason =
+          "its coordinator gave the opposite too, on the other side of a restore: give the one that you mean again";
+      return new Errand(
+          given, Optional.of(new Answer(given.stamp(), Answer.Result.OVERTAKEN, reason)));
+    }
+    return new Errand(given, board.answerTo(given));
+  }
+
   /** For each group the latest that the device has not refused, and any later ones that it has. */
   static List<Errand> standing(Board board, String device) {
     return Stream.concat(
             board.instructionsFor(device).map(given -> new Errand(given, board.answerTo(given))),
             board.obeyedBesides(device).map(it -> new Errand(it.given(), Optional.of(it.answer()))))
-        .sorted(Comparator.comparing((Errand each) -> each.given.stamp()).reversed())
+        .sorted(Comparator.comparing((Errand each) -> each.given.rank()).reversed())
         .collect(Collectors.groupingBy(each -> each.instruction().group()))
         .values()
         .stream()
@@ -27,22 +38,50 @@ record Errand(Given given, Optional<Answer> answer) {
           int refused = (int) latestFirst.stream().takeWhile(Errand::isRefused).count();
           return latestFirst.stream().limit(refused + 1L);
         })
-        .sorted(Comparator.comparing(each -> each.given.stamp()))
+        // Only a clock has ordered two that have crossed, so the loser is shown too.
+        .flatMap(each -> Stream.concat(Stream.of(each), each.crossedOn(board)))
+        .sorted(Comparator.comparing(each -> each.given.rank()))
         .toList();
   }
 
+  private Stream<Errand> crossedOn(Board board) {
+    boolean isHere = board.instructionsFor(instruction().device()).anyMatch(given::equals);
+    return board.crossing(given).filter(_ -> isHere).map(it -> of(board, it)).stream();
+  }
+
+  /** One device's errands, and those of its former sites that say something beside them. */
+  static List<Errand> withFormer(List<Errand> own, List<Errand> former) {
+    List<Errand> all = new ArrayList<>(own);
+    former.stream()
+        .sorted(Comparator.comparing((Errand it) -> it.given.rank()).reversed())
+        .forEachOrdered(old -> {
+          if (all.stream().noneMatch(it -> it.supersedes(old))) {
+            all.add(old);
+          }
+        });
+    return all;
+  }
+
+  /**
+   * What stands at a site from which the roster has moved that device, which may still be there.
+   */
+  static List<Errand> atFormer(Outpost at, String device) {
+    boolean isThere = at.incarnationOf(device).isPresent();
+    return standing(at.board, device).stream().map(it -> isThere ? it : it.leftBehind()).toList();
+  }
+
   /** The same for a device that has left this one's site, and so will never obey it. */
-  Errand leftBehind() {
+  private Errand leftBehind() {
     String reason = "it was given at the device's former site: give it again";
     return isWaiting() || isRefused()
         ? new Errand(given, Optional.of(new Answer(given.stamp(), Answer.Result.STRANDED, reason)))
         : this;
   }
 
-  /** Whether that one, of a former site, says nothing beside this. Each site has its own clock. */
-  boolean supersedes(Errand former) {
+  /** Whether that one, of a former site, says nothing beside this. */
+  private boolean supersedes(Errand former) {
     return instruction().group().equals(former.instruction().group())
-        && (given.stamp().compareTo(former.given.stamp()) >= 0
+        && (!former.given.rank().isAfter(given.rank())
             || instruction().words().equals(former.instruction().words())
             || former.is(Answer.Result.DONE)
             || former.is(Answer.Result.OVERTAKEN));
@@ -57,7 +96,7 @@ record Errand(Given given, Optional<Answer> answer) {
     return !isRefused()
         && instruction().group().equals(other.instruction().group())
         && !instruction().words().equals(other.instruction().words())
-        && given.stamp().compareTo(other.stamp()) > 0;
+        && given.rank().isAfter(other.rank());
   }
 
   boolean isWaiting() {
@@ -66,6 +105,15 @@ record Errand(Given given, Optional<Answer> answer) {
 
   boolean isRefused() {
     return is(Answer.Result.REFUSED);
+  }
+
+  boolean isStranded() {
+    return is(Answer.Result.STRANDED);
+  }
+
+  /** Whether it has yet to be obeyed. */
+  boolean isOpen() {
+    return isWaiting() || isRefused() || isStranded();
   }
 
   boolean is(Answer.Result result) {

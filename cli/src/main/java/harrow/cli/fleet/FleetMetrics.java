@@ -24,7 +24,8 @@ final class FleetMetrics {
     DEVICE_CURRENT("1 if it was, and its running node had lately reported."),
     DEVICE_HEARD_AGE_SECONDS("The time since it was last heard. Absent if it never was."),
     DEVICE_REPORT_AGE_SECONDS("The age of its last report."),
-    DEVICE_OPEN_INSTRUCTIONS("Instructions that it has refused, or has yet to answer."),
+    DEVICE_OPEN_INSTRUCTIONS(
+        "Instructions that it has refused, has yet to answer, or has left at its former site."),
     DEVICE_BUILD("1, labelled with its build."),
     DEVICE_MISSING("Devices that it misses in its groups."),
     DEVICE_TROUBLES("Faults of its own machine."),
@@ -67,7 +68,7 @@ final class FleetMetrics {
     add(Gauge.DEVICE_CURRENT, device, seen.current().isPresent() ? 1 : 0);
     seen.heardMs().ifPresent(it -> addAge(Gauge.DEVICE_HEARD_AGE_SECONDS, device, it));
     seen.last().ifPresent(it -> addAge(Gauge.DEVICE_REPORT_AGE_SECONDS, device, it.madeMs()));
-    long open = seen.errands().stream().filter(it -> it.isWaiting() || it.isRefused()).count();
+    long open = seen.errands().stream().filter(Errand::isOpen).count();
     add(Gauge.DEVICE_OPEN_INSTRUCTIONS, device, open);
     seen.current().ifPresent(report -> add(device, report));
   }

@@ -161,6 +161,7 @@ final class FleetPage {
       case SILENT -> "silent: " + names;
       case STALE -> "no fresh report: " + names;
       case REFUSED -> "refusing: " + names;
+      case STRANDED -> "an instruction is stranded: " + names;
       case WAITING -> "yet to answer: " + names;
       case HELD_BACK -> heldBack(first.current().orElseThrow()).getFirst() + asOf(List.of(first));
       case OWN_MACHINE ->
@@ -240,7 +241,7 @@ final class FleetPage {
                 ? Ink.WARN.on(text)
                 : Ink.FAINT.on("it said then: " + text)));
     seen.errands().stream()
-        .filter(each -> each.isWaiting() || each.isRefused())
+        .filter(Errand::isOpen)
         .forEach(it ->
             notes.add(Ink.WARN.on("to " + it.instruction().words() + ": " + it.stateAndReason())));
     return notes;

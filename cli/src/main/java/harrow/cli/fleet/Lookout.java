@@ -19,6 +19,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /** A command's visits to some fleet groups, which last until it is closed. */
 final class Lookout implements AutoCloseable {
@@ -57,6 +58,14 @@ final class Lookout implements AutoCloseable {
   /** Parts the groups into as few lots as can each be visited at once. */
   static List<List<String>> lotsOf(List<String> groups) {
     return groups.stream().gather(Gatherers.windowFixed(MOST_GROUPS)).toList();
+  }
+
+  /** Those groups, and as many of those devices' former ones as a node can be in besides. */
+  static List<String> withFormer(List<String> groups, List<FleetList.Device> devices) {
+    return Stream.concat(groups.stream(), devices.stream().flatMap(it -> it.former().stream()))
+        .distinct()
+        .limit(MOST_GROUPS + MOST_GROUPS / 2)
+        .toList();
   }
 
   private void visit(String group) {
@@ -107,9 +116,15 @@ final class Lookout implements AutoCloseable {
    * uplink here is not taken for their silence. It always reads this node's own disk to the end.
    */
   void settle(Duration wait) throws IOException, InterruptedException {
+    settle(wait, _ -> true);
+  }
+
+  /** The same, but it looks only for some of the sites. */
+  void settle(Duration wait, Predicate<Outpost> isSought) throws IOException, InterruptedException {
     long startMs = clock.nowMs();
     for (long leftMs = wait.toMillis(); leftMs > 0; ) {
-      Predicate<Outpost> isDone = at -> at.isSettled(clock.nowMs()) || !at.failure().isEmpty();
+      Predicate<Outpost> isDone =
+          at -> !isSought.test(at) || at.isSettled(clock.nowMs()) || !at.failure().isEmpty();
       if (await(Duration.ofMillis(leftMs), isDone)) {
         break;
       }

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /** What a command has seen of one fleet group. Its {@link Lookout}'s lock guards it. */
@@ -75,9 +76,9 @@ final class Outpost {
         board.clear();
         failure = "";
       }
-      case StoreEvent.Changed(Value value) -> take(nowMs, value);
-      case StoreEvent.Conflict conflict -> take(nowMs, conflict.loser());
-      case StoreEvent.Live live -> take(nowMs, live.value());
+      case StoreEvent.Changed(Value value) -> take(nowMs, value, board::take);
+      case StoreEvent.Conflict conflict -> take(nowMs, conflict.loser(), board::takeLoser);
+      case StoreEvent.Live live -> take(nowMs, live.value(), board::take);
       case StoreEvent.Dropped dropped -> board.drop(dropped.key());
       case StoreEvent.SnapshotEnd _ -> hasSnapshot = true;
       case StoreEvent.CaughtUp _ -> {
@@ -91,10 +92,10 @@ final class Outpost {
     }
   }
 
-  private void take(long nowMs, Value value) {
+  private void take(long nowMs, Value value, Consumer<Board.Post> taker) {
     newsMs = nowMs;
     String text = value.cleared() ? "" : new String(value.payload().bytes(), UTF_8);
-    board.take(
+    taker.accept(
         new Board.Post(
             value.key(), value.author(), value.stamp().text(), text, nowMs - ageMs(value)));
     board

@@ -60,6 +60,11 @@ record Sighting(
         : this;
   }
 
+  /** The same, with what lies at the sites that it has left. */
+  Sighting withFormer(List<Errand> former) {
+    return new Sighting(device, state, heardMs, last, Errand.withFormer(errands, former));
+  }
+
   /** The same, for one that this node's list lacks. */
   Sighting unlisted() {
     return state == State.SILENT

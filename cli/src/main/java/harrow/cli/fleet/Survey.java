@@ -60,6 +60,16 @@ record Survey(String node, long takenMs, Map<String, Sighting> byDevice, List<St
             Survey::better);
       }
     }
+    Map<String, Outpost> byName =
+        outposts.stream().collect(Collectors.toMap(at -> at.group, Function.identity()));
+    for (FleetList.Device device : devices) {
+      List<Errand> former =
+          device.former().stream()
+              .flatMap(group -> Stream.ofNullable(byName.get(group)))
+              .flatMap(at -> Errand.atFormer(at, device.name()).stream())
+              .toList();
+      all.computeIfPresent(device.name(), (_, seen) -> seen.withFormer(former));
+    }
     List<String> failures =
         outposts.stream().map(Outpost::failure).filter(it -> !it.isEmpty()).distinct().toList();
     return new Survey(node, nowMs, all, failures);

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -72,9 +73,13 @@ final class Surveyor implements AutoCloseable {
     List<List<String>> lots = Lookout.lotsOf(new FleetList(chosenFrom(list)).groups());
     Optional<Survey> whole = Optional.empty();
     for (List<String> groups : lots) {
-      Lookout lookout = new Lookout(desk.node.socket(), list, groups, clock);
+      Set<String> homes = Set.copyOf(groups);
+      List<FleetList.Device> here =
+          chosenFrom(list).stream().filter(it -> homes.contains(it.fleet())).toList();
+      Lookout lookout =
+          new Lookout(desk.node.socket(), list, Lookout.withFormer(groups, here), clock);
       stay = Optional.of(new Stay(list, lookout));
-      lookout.settle(wait);
+      lookout.settle(wait, at -> homes.contains(at.group));
       Survey part = survey(lookout, statusOf(lookout.client), list);
       whole = Optional.of(whole.map(earlier -> earlier.and(part)).orElse(part));
       if (!stays || lots.size() > 1) {

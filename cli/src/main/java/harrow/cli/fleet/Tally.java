@@ -7,6 +7,7 @@ import harrow.node.fleet.Answer;
 import harrow.node.fleet.Instruction;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,9 @@ final class Tally {
 
   /** The devices at which each of this node's instructions has lost to its opposite. */
   private final Map<String, List<String>> reversed = new TreeMap<>();
+
+  /** The instructions that have done that. */
+  private final Set<Errand> reversing = new HashSet<>();
 
   /** What lies at the sites that devices have left. */
   private final List<Errand> former = new ArrayList<>();
@@ -52,6 +56,7 @@ final class Tally {
                       other.instruction().coordinator(),
                       other.instruction().words());
           reversed.computeIfAbsent(words, _ -> new ArrayList<>()).add(device);
+          reversing.add(other);
         }
       }
     }
@@ -59,8 +64,7 @@ final class Tally {
 
   /** Adds those at a site from which the roster has moved that device, which may still be there. */
   void reviewFormer(Outpost at, String device) {
-    boolean isThere = at.incarnationOf(device).isPresent();
-    Errand.standing(at.board, device).forEach(it -> former.add(isThere ? it : it.leftBehind()));
+    former.addAll(Errand.atFormer(at, device));
   }
 
   int exitStatus() {
@@ -72,26 +76,18 @@ final class Tally {
 
   List<ObjectNode> json() {
     return inOrder().stream()
-        .map(it -> it.json().put("may_be_old", outOfTouch.contains(it.instruction().device())))
+        .map(it ->
+            it.json()
+                .put("may_be_old", outOfTouch.contains(it.instruction().device()))
+                .put("reverses_own", reversing.contains(it)))
         .toList();
   }
 
   private List<Errand> inOrder() {
-    Map<String, List<Errand>> byDevice =
-        errands.stream()
-            .collect(
-                Collectors.groupingBy(
-                    it -> it.instruction().device(),
-                    TreeMap::new,
-                    Collectors.toCollection(ArrayList::new)));
-    former.sort(Comparator.comparing((Errand it) -> it.given().stamp()).reversed());
-    for (Errand old : former) {
-      List<Errand> own =
-          byDevice.computeIfAbsent(old.instruction().device(), _ -> new ArrayList<>());
-      if (own.stream().noneMatch(it -> it.supersedes(old))) {
-        own.add(old);
-      }
-    }
+    Map<String, List<Errand>> byDevice = byDevice(errands);
+    byDevice(former)
+        .forEach((device, old) ->
+            byDevice.put(device, Errand.withFormer(byDevice.getOrDefault(device, List.of()), old)));
     return byDevice.values().stream()
         .flatMap(List::stream)
         .sorted(
@@ -99,6 +95,13 @@ final class Tally {
                 .thenComparing(each -> each.instruction().words())
                 .thenComparing(each -> each.instruction().device()))
         .toList();
+  }
+
+  private static Map<String, List<Errand>> byDevice(List<Errand> some) {
+    return some.stream()
+        .collect(
+            Collectors.groupingBy(
+                it -> it.instruction().device(), TreeMap::new, Collectors.toList()));
   }
 
   /** Those who have not obeyed come first, and are all named. */

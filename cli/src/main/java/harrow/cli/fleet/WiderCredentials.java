@@ -3,6 +3,8 @@ package harrow.cli.fleet;
 import harrow.cli.front.Words;
 import harrow.crypto.Credential;
 import harrow.crypto.CredentialFiles;
+import harrow.crypto.Pass;
+import harrow.node.fleet.Instruction;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,9 +20,9 @@ final class WiderCredentials {
    * Each path is a credential, a device's directory, or a directory of those. Each must grant the
    * groups to be joined, or it would be called taken though it adds nothing.
    */
-  static Map<String, Credential> find(List<Path> paths, List<String> devices, List<String> joins)
-      throws IOException {
-    Map<String, Credential> found = new HashMap<>();
+  static Map<String, Instruction.Widen> find(
+      List<Path> paths, List<String> devices, List<String> joins) throws IOException {
+    Map<String, Instruction.Widen> found = new HashMap<>();
     for (Path path : paths) {
       List<Path> files = filesAt(path, devices);
       if (files.isEmpty()) {
@@ -38,7 +40,7 @@ final class WiderCredentials {
               "%s does not grant %s, so nothing was sent: widen it with `harrow ca grant`"
                   .formatted(file, Words.list(lacking)));
         }
-        found.put(credential.name(), credential);
+        found.put(credential.name(), Instruction.Widen.to(credential.encode(), Pass.beside(file)));
       }
     }
     return found;

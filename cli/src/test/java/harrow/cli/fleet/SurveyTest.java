@@ -9,7 +9,9 @@ import harrow.client.Payload;
 import harrow.client.Stamp;
 import harrow.client.StoreEvent;
 import harrow.client.Value;
+import harrow.node.fleet.Board;
 import harrow.node.fleet.FleetList;
+import harrow.node.fleet.Instruction;
 import harrow.node.fleet.Report;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import java.time.Duration;
@@ -156,6 +158,18 @@ class SurveyTest {
     assertThat(page.get(4)).matches("site-150 +19 of 20 +now +silent: site-150-0; misses .*");
     assertThat(page.get(5)).contains("site-170", "ops is held back: the uplink of cho (3m ago)");
     assertThat(metrics().get("harrow_fleet_device_in_touch")).isEqualTo(4000);
+  }
+
+  @Test
+  void anInstructionThatAMoveHasLeftBehindIsTrouble() {
+    Outpost port = site("port", List.of());
+    view(site("valley", List.of()), List.of("ana/1"));
+    devices.add(new FleetList.Device("ana", "valley", "fleet.valley", List.of("fleet.port")));
+    Instruction join = new Instruction("ana", "boats", "hq", new Instruction.Join());
+    port.board.take(new Board.Post(join.key(), "hq", "1", join.text(), 0));
+
+    assertThat(FleetJson.of(survey(), 0).findValuesAsText("state")).contains("stranded");
+    assertThat(String.join("\n", new FleetPage(survey(), 0).overview())).contains("stranded: ana");
   }
 
   private Outpost site(String site, List<String> names) {

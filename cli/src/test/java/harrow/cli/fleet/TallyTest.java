@@ -74,6 +74,20 @@ class TallyTest {
     assertThat(after.lines()).containsExactly("join boats: done by ana");
   }
 
+  @Test
+  void ofTwoThatCrossedAtARestoreTheLoserIsShownUntilOneIsGivenAgain() {
+    meet();
+    Instruction lost = new Instruction("ana", "boats", "hq", new Instruction.Leave(List.of()));
+    obeyed("hq", "2", new Instruction.Join());
+
+    valley.board.takeLoser(new Board.Post(lost.key(), "hq", "1", lost.text(), 0));
+
+    assertThat(review().lines().getFirst()).startsWith("leave boats: overtaken at ana");
+    assertThat(review().exitStatus()).isOne();
+    obeyed("hq", "3", new Instruction.Leave(List.of()));
+    assertThat(review().lines()).containsExactly("leave boats: done by ana");
+  }
+
   private void obeyed(String coordinator, String stamp, Instruction.Wish wish) {
     Instruction it = new Instruction("ana", "boats", coordinator, wish);
     String answer = "{\"stamp\":\"%s\",\"result\":\"done\"}".formatted(stamp);

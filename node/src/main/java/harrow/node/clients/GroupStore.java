@@ -141,7 +141,7 @@ final class GroupStore {
           @Override
           public void start(Consumer<Store.Answer<LiveRecord>> done) {
             long claim = wills.idOf(session, put.claim());
-            long seen = Math.max(seenUs, put.afterUs());
+            long seen = seenUs;
             Backdating made = put.date() == null ? null : put.date().seenFrom(desk.nowUs());
             ticket =
                 desk.jobs.write(

@@ -36,6 +36,9 @@ public final class Session {
   /** Its inquiries and watches that have yet to tell what the disk holds. */
   private final Set<PageFeed<?>> awaited = new HashSet<>();
 
+  /** The group that it has last had the device leave. */
+  String resigned = "";
+
   Session(long id, Outlet outlet) {
     this.id = id;
     this.outlet = outlet;
@@ -113,6 +116,11 @@ public final class Session {
   /** Whether it is the node's own client for that purpose. */
   boolean sendsWills() {
     return outlet instanceof Wills;
+  }
+
+  /** G17: whether a visit of this client's would be to hand over, or to make a leave known. */
+  boolean isWindingUp(String group) {
+    return outlet instanceof Carrier || resigned.equals(group);
   }
 
   boolean isConnected() {

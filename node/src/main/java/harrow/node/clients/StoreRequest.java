@@ -23,16 +23,10 @@ public sealed interface StoreRequest
    * @param send how its live message is to go
    * @param claim the name on whose behalf it is put, or empty
    * @param again the stamp of an earlier put whose live message is to be repeated, or null
-   * @param afterUs a time from elsewhere, which the group's clock is first to pass
    * @param date when the change was made, if not now
    */
   record Put(
-      Request.Send send,
-      Draft draft,
-      String claim,
-      @Nullable Stamp again,
-      long afterUs,
-      @Nullable Date date)
+      Request.Send send, Draft draft, String claim, @Nullable Stamp again, @Nullable Date date)
       implements StoreRequest {
     /** A time on the node's clock, and a value that the change's maker had seen by then. */
     public record Date(long atMs, @Nullable Stamp after) {
@@ -44,12 +38,8 @@ public sealed interface StoreRequest
       }
     }
 
-    public Put(Request.Send send, Draft draft, String claim, @Nullable Stamp again, long afterUs) {
-      this(send, draft, claim, again, afterUs, null);
-    }
-
     public Put(Request.Send send, Draft draft, String claim, @Nullable Stamp again) {
-      this(send, draft, claim, again, 0);
+      this(send, draft, claim, again, null);
     }
 
     @Override

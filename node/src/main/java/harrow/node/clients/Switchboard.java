@@ -44,11 +44,14 @@ public final class Switchboard {
   }
 
   static final String STOPPING = "the node is stopping";
+  private static final String LOST = "this node's latest credential was not granted the group ";
   private static final String NOT_JOINED = "this client has not joined ";
 
   private final Map<String, Seat> seats = new LinkedHashMap<>();
   private final List<Session> sessions = new ArrayList<>();
   private final Sends sends = new Sends(this::review);
+  private Predicate<String> isLost = _ -> false;
+  private final NamedSeats named = new NamedSeats();
   private final Returns returns;
   private final Protocol protocol;
   private final Disk disk;
@@ -118,9 +121,29 @@ public final class Switchboard {
   public void stayIn(long nowUs, String group) {
     if (shutdown.hasBegun()) {
       throw new IllegalArgumentException(STOPPING);
+    } else if (isLost.test(group)) {
+      throw new IllegalArgumentException(LOST + group);
     }
     tendSoon();
     seat(group).stand(nowUs);
+  }
+
+  /** The node stays in those groups again when a client's join has ended a leave. */
+  public void stayAfterJoins(Predicate<String> isNamed) {
+    named.name(isNamed);
+  }
+
+  /** G17: the node visits those groups only to leave them, or to hand over what it has saved. */
+  public void windUp(Predicate<String> isNoLongerGranted) {
+    isLost = isNoLongerGranted;
+  }
+
+  /** Ends the node's membership of a group, and puts its clients out. The device still belongs. */
+  public void vacate(long nowUs, String group, String reason) {
+    if (seats.get(group) instanceof Seat seat) {
+      seat.vacate(nowUs, reason);
+      tendSoon();
+    }
   }
 
   public Session connect(Outlet outlet) {
@@ -202,6 +225,8 @@ public final class Switchboard {
     if (shutdown.hasBegun() || seat.holds(session)) {
       String reason = shutdown.hasBegun() ? STOPPING : "this client has already joined " + group;
       session.tell(new Notice.Rejected(reason, group, null));
+    } else if (isLost.test(group) && !(request.passing() && session.isWindingUp(group))) {
+      session.tell(new Notice.Rejected(LOST + group, group, null));
     } else {
       session.wantKept(group, request.kept());
       boolean isUnsaid = request.after().equals(Optional.of(Position.UNSAID));
@@ -219,6 +244,9 @@ public final class Switchboard {
       }
       if (seat.holds(session)) {
         joins.accept(group);
+        if (!request.passing()) {
+          named.onBelonging(group);
+        }
       }
     }
     tendSoon();
@@ -235,8 +263,12 @@ public final class Switchboard {
 
   private void belong(long nowUs, Session session, Request.Belong request) {
     String group = request.group();
-    if (seats.get(group) instanceof Seat seat && seat.holds(session)) {
+    if (isLost.test(group)) {
+      session.tell(new Notice.Rejected(LOST + group, group, request.ref()));
+    } else if (seats.get(group) instanceof Seat seat && seat.holds(session)) {
       seat.endVisit(nowUs, session, new Notice.Belongs(group, request.ref()));
+      named.onBelonging(group);
+      tendSoon();
     } else {
       session.tell(new Notice.Rejected(NOT_JOINED + group, group, request.ref()));
     }
@@ -319,6 +351,8 @@ public final class Switchboard {
     }
     try {
       Notice resigned = new Notice.Resigned(group, request.ref(), protocol.resign(nowUs, group));
+      session.resigned = group;
+      named.onResigned(group);
       if (seats.get(group) instanceof Seat seat) {
         seat.resign(nowUs);
         tendSoon();
@@ -416,6 +450,9 @@ public final class Switchboard {
     for (Seat seat : seats.values()) {
       long nextUs = seat.tend(nowUs);
       tendAtUs = Math.min(tendAtUs, nextUs);
+    }
+    if (!shutdown.hasBegun()) {
+      named.tend(nowUs, seats);
     }
     seats.values().removeIf(Seat::isIdle);
   }

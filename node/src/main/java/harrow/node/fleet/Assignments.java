@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import harrow.crypto.Authority;
 import harrow.crypto.Credential;
-import harrow.store.Stamp;
+import harrow.crypto.Identity;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
@@ -16,9 +16,12 @@ import java.util.stream.Stream;
 
 /**
  * What a device has obeyed: the latest instruction on each group, and the widest credential that it
- * was sent. No entry is ever removed, and its stamp only rises, so no old instruction undoes it.
+ * was sent. No entry is ever removed, and its rank only rises, so no old instruction undoes it.
+ *
+ * @param pass that which came with the credential, in base64
  */
-public record Assignments(Map<String, Entry> byGroup, Optional<Credential> credential) {
+public record Assignments(
+    Map<String, Entry> byGroup, Optional<Credential> credential, String pass) {
   /**
    * The latest instruction on a group.
    *
@@ -26,38 +29,48 @@ public record Assignments(Map<String, Entry> byGroup, Optional<Credential> crede
    * @param lapsed whether they, or somebody at the device, have since had a later word
    */
   public record Entry(
-      boolean joins, String stamp, String coordinator, boolean named, boolean lapsed) {
+      boolean joins, String stamp, long timeUs, String coordinator, boolean named, boolean lapsed) {
     private static Entry later(Entry one, Entry other) {
-      int order = one.stamp.compareTo(other.stamp);
+      int order = one.rank().compareTo(other.rank());
       return order > 0 || (order == 0 && one.lapsed) ? one : other;
     }
 
-    private long timeUs() {
-      try {
-        return Stamp.parse(stamp).timeUs();
-      } catch (IllegalArgumentException damaged) {
-        return 0;
-      }
+    Rank rank() {
+      return Rank.of(timeUs, stamp);
     }
   }
 
-  public static final Assignments NONE = new Assignments(Map.of(), Optional.empty());
+  public static final Assignments NONE = new Assignments(Map.of(), Optional.empty(), "");
 
   private static final int FORMAT = 1;
 
   Assignments with(String group, Entry entry) {
-    return and(new Assignments(Map.of(group, entry), Optional.empty()));
+    return and(new Assignments(Map.of(group, entry), Optional.empty(), ""));
   }
 
-  Assignments with(Credential wider) {
-    return and(new Assignments(Map.of(), Optional.of(wider)));
+  Assignments with(Credential wider, String itsPass) {
+    return and(new Assignments(Map.of(), Optional.of(wider), itsPass));
   }
 
   Assignments and(Assignments other) {
     Map<String, Entry> all = new HashMap<>(byGroup);
     other.byGroup.forEach((group, entry) -> all.merge(group, entry, Entry::later));
-    return new Assignments(
-        all, Stream.concat(credential.stream(), other.credential.stream()).max(Credential.BY_RANK));
+    Optional<Credential> latest =
+        Stream.concat(credential.stream(), other.credential.stream()).max(Credential.BY_RANK);
+    // A credential that only widens another comes with no pass of its own.
+    boolean keepsPass = other.pass.isEmpty() || (!pass.isEmpty() && latest.equals(credential));
+    return new Assignments(all, latest, keepsPass ? pass : other.pass);
+  }
+
+  /** What the device starts as: with the credential that it was sent, unless it has a later. */
+  public Identity over(Identity installed) {
+    try {
+      return credential
+          .map(it -> installed.restartedWith(it, Base64.getDecoder().decode(pass)))
+          .orElse(installed);
+    } catch (IllegalArgumentException outdated) {
+      return installed;
+    }
   }
 
   /** Lets each entry lapse whose group the settings have since gained or lost. */
@@ -69,14 +82,9 @@ public record Assignments(Map<String, Entry> byGroup, Optional<Credential> crede
     Map<String, Entry> all = new HashMap<>(byGroup);
     all.replaceAll((group, it) ->
         isOverruled.test(group, it)
-            ? new Entry(it.joins, it.stamp, it.coordinator, it.named, true)
+            ? new Entry(it.joins, it.stamp, it.timeUs, it.coordinator, it.named, true)
             : it);
-    return new Assignments(all, credential);
-  }
-
-  /** The time of the highest stamp that has been obeyed, or 0. */
-  long latestUs() {
-    return byGroup.values().stream().mapToLong(Entry::timeUs).max().orElse(0);
+    return new Assignments(all, credential, pass);
   }
 
   /** The groups to stay in, given those that the settings name. */
@@ -92,8 +100,8 @@ public record Assignments(Map<String, Entry> byGroup, Optional<Credential> crede
 
   String text(String device) {
     ObjectNode json = Documents.create().put("format", FORMAT).put("device", device);
-    credential.ifPresent(
-        it -> json.put("credential", Base64.getEncoder().encodeToString(it.encode())));
+    credential.ifPresent(it ->
+        json.put("credential", Base64.getEncoder().encodeToString(it.encode())).put("pass", pass));
     ObjectNode groups = json.putObject("groups");
     new TreeMap<>(byGroup)
         .forEach((group, entry) ->
@@ -101,6 +109,7 @@ public record Assignments(Map<String, Entry> byGroup, Optional<Credential> crede
                 .putObject(group)
                 .put("joins", entry.joins)
                 .put("stamp", entry.stamp)
+                .put("time_us", entry.timeUs)
                 .put("coordinator", entry.coordinator)
                 .put("named", entry.named)
                 .put("lapsed", entry.lapsed));
@@ -115,7 +124,8 @@ public record Assignments(Map<String, Entry> byGroup, Optional<Credential> crede
         .map(json ->
             new Assignments(
                 entriesIn(json.path("groups")),
-                check(json.path("credential").asText(), authority)));
+                check(json.path("credential").asText(), authority),
+                json.path("pass").asText()));
   }
 
   /** Returns the credential that is in that base64, if that authority stands behind it. */
@@ -135,6 +145,7 @@ public record Assignments(Map<String, Entry> byGroup, Optional<Credential> crede
             new Entry(
                 json.path("joins").asBoolean(),
                 json.path("stamp").asText(),
+                json.path("time_us").asLong(),
                 json.path("coordinator").asText(),
                 json.path("named").asBoolean(),
                 json.path("lapsed").asBoolean())));

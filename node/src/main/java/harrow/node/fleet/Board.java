@@ -1,5 +1,6 @@
 package harrow.node.fleet;
 
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,9 @@ public final class Board {
   static final String ANSWER = "answer";
   static final String OBEYED = "obeyed";
 
+  /** The loser of a conflict between two instructions of one key is kept under this prefix. */
+  private static final String RIVAL = "rival+";
+
   /** Four times what a coordinator needs to give 64 devices a credential and 40 groups each. */
   private static final int MAX_CHARS_OF_AUTHOR = 2 << 20;
 
@@ -45,21 +49,53 @@ public final class Board {
   /** Keeps it if it is its key's latest, by that key's writer, and within its author's bound. */
   public void take(Post post) {
     Post earlier = posts.get(post.key);
-    int chars = charsByAuthor.getOrDefault(post.author, 0) + charsOf(post);
-    chars -= earlier == null ? 0 : charsOf(earlier);
-    if (writerOf(post.key).equals(post.author)
-        && (earlier == null || post.stamp.compareTo(earlier.stamp) >= 0)
-        && chars <= MAX_CHARS_OF_AUTHOR) {
-      posts.put(post.key, post);
-      charsByAuthor.put(post.author, chars);
+    int order = earlier == null ? 1 : post.stamp.compareTo(earlier.stamp);
+    if (order >= 0 && keep(post.key, post) && order > 0) {
+      // The conflicts that still stand are told again after it.
+      forget(RIVAL + post.key);
     }
+  }
+
+  /**
+   * Takes a value that has lost a conflict. A coordinator whose disk was restored may have given
+   * two instructions under one key, and their stamps do not say which is the later.
+   */
+  public void takeLoser(Post post) {
+    Post winner = posts.get(post.key);
+    take(post);
+    if (winner != null
+        && post.key.startsWith(key(INSTRUCTION, ""))
+        && post.author.equals(winner.author)
+        && !post.stamp.equals(winner.stamp)) {
+      Post loser = winner.equals(posts.get(post.key)) ? post : winner;
+      Stream.concat(Stream.of(loser), at(RIVAL + post.key).stream())
+          .filter(it -> parse(it).isPresent())
+          .max(Comparator.comparing(it -> parse(it).orElseThrow().rank()))
+          .ifPresent(it -> keep(RIVAL + post.key, it));
+    }
+  }
+
+  private boolean keep(String place, Post post) {
+    int chars = charsByAuthor.getOrDefault(post.author, 0) + charsOf(post);
+    chars -= at(place).map(Board::charsOf).orElse(0);
+    if (!writerOf(post.key).equals(post.author) || chars > MAX_CHARS_OF_AUTHOR) {
+      return false;
+    }
+    posts.put(place, post);
+    charsByAuthor.put(post.author, chars);
+    return true;
   }
 
   /**
    * Forgets all that a revocation has voided. Only one device writes a key, so no other is left.
    */
   public void drop(String key) {
-    if (posts.remove(key) instanceof Post gone) {
+    forget(key);
+    forget(RIVAL + key);
+  }
+
+  private void forget(String place) {
+    if (posts.remove(place) instanceof Post gone) {
       charsByAuthor.merge(gone.author, -charsOf(gone), Integer::sum);
     }
   }
@@ -89,6 +125,18 @@ public final class Board {
     return given(under(key(INSTRUCTION, device, "")));
   }
 
+  /** The opposite instruction that its coordinator gave without knowing of this, or the reverse. */
+  public Optional<Instruction.Given> crossing(Instruction.Given given) {
+    return underKey(given.instruction().key())
+        .filter(it -> !it.instruction().words().equals(given.instruction().words()))
+        .findFirst();
+  }
+
+  /** All that anybody has told that device here, and all that it says that it has obeyed. */
+  Stream<Instruction.Given> everyWordFor(String device) {
+    return Stream.concat(instructionsFor(device), obeyedBesides(device).map(Obeyed::given));
+  }
+
   /** What its device has said of that very instruction, and not of one that it replaced. */
   public Optional<Answer> answerTo(Instruction.Given given) {
     return at(Answer.keyFor(given.instruction()))
@@ -108,10 +156,18 @@ public final class Board {
     return posts.subMap(prefix, prefix + Character.MAX_VALUE).values().stream();
   }
 
-  private static Stream<Instruction.Given> given(Stream<Post> found) {
-    return found.flatMap(post ->
-        Instruction.parse(post.key, post.text).stream()
-            .map(it -> new Instruction.Given(it, post.stamp)));
+  private Stream<Instruction.Given> given(Stream<Post> found) {
+    return found.flatMap(
+        post -> underKey(post.key).max(Comparator.comparing(Instruction.Given::rank)).stream());
+  }
+
+  private Stream<Instruction.Given> underKey(String key) {
+    return Stream.concat(at(key).stream(), at(RIVAL + key).stream())
+        .flatMap(post -> parse(post).stream());
+  }
+
+  private static Optional<Instruction.Given> parse(Post post) {
+    return Instruction.parse(post.key, post.text).map(it -> new Instruction.Given(it, post.stamp));
   }
 
   private static int charsOf(Post post) {

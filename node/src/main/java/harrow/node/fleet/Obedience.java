@@ -9,6 +9,7 @@ import harrow.node.fleet.Answer.Result;
 import harrow.node.fleet.Instruction.Given;
 import harrow.protocol.api.Protocol;
 import harrow.store.Draft;
+import java.util.Base64;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -52,30 +53,28 @@ final class Obedience {
     saved = found.inState();
   }
 
-  /**
-   * Takes the credential that an earlier run was sent, unless a later one has been installed. A
-   * state directory that lacks an entry lacks its join or leave too, so that is made again.
-   */
+  /** A state directory that lacks an entry lacks its join or leave too, so that is made again. */
   void start(long nowUs, List<String> settings) {
-    inForce
-        .credential()
-        .filter(it -> it.widens(host.identity().latest()))
-        .ifPresent(it -> host.widen(nowUs, it));
     var _ = groupsGiven(settings);
     inForce
         .byGroup()
         .forEach((group, entry) -> {
-          if (!entry.lapsed() && !entry.equals(saved.byGroup().get(group)) && isGranted(group)) {
+          if (!entry.lapsed() && !entry.equals(saved.byGroup().get(group))) {
             repeat(nowUs, group, entry.joins());
           }
         });
+    yieldToDevice(nowUs);
   }
 
   private void repeat(long nowUs, String group, boolean joins) {
-    if (joins) {
-      host.switchboard().stayIn(nowUs, group);
-    } else {
-      var _ = host.switchboard().protocol().resign(nowUs, group);
+    try {
+      if (joins) {
+        host.switchboard().stayIn(nowUs, group);
+      } else {
+        var _ = host.switchboard().protocol().resign(nowUs, group);
+      }
+    } catch (IllegalArgumentException notNow) {
+      // It is no longer granted, which its answer says, or it is tried again at the next turn.
     }
   }
 
@@ -86,11 +85,21 @@ final class Obedience {
     return staying();
   }
 
-  /** Lets each entry lapse that has been undone here, so that no later start repeats it. */
+  /**
+   * Lets each entry lapse that has been undone here, so that no later start repeats it. One that
+   * only an old state directory has undone is repeated: a later word here would have made it lapse.
+   */
   void yieldToDevice(long nowUs) {
     inForce =
         inForce.lapsing((group, entry) ->
             !entry.lapsed() && isUndone(group, entry.joins()) && !isOverruled(nowUs, group));
+    inForce
+        .byGroup()
+        .forEach((group, entry) -> {
+          if (!entry.lapsed() && isUndone(group, entry.joins())) {
+            repeat(nowUs, group, entry.joins());
+          }
+        });
   }
 
   /** The register has given way to what may be an earlier word, and not to one given here (G8). */
@@ -127,8 +136,6 @@ final class Obedience {
             Comparator.comparing((Given it) -> !it.instruction().group().isEmpty())
                 .thenComparing(it -> it.instruction().wish() instanceof Instruction.Leave))
         .forEach(given -> attempt(nowUs, visit, given));
-    // Each fleet group has its own clock. This lets its coordinators outrank what another's said.
-    visit.stampAfter(inForce.latestUs());
     hinderedSinceUs = hindered ? Math.min(hinderedSinceUs, nowUs) : NEVER;
   }
 
@@ -147,15 +154,15 @@ final class Obedience {
   private static Optional<Given> overtakerAmong(List<Given> all, Given given) {
     return all.stream()
         .filter(other -> other.instruction().group().equals(given.instruction().group()))
-        .max(Comparator.comparing(Given::stamp))
-        .filter(latest -> latest.stamp().compareTo(given.stamp()) > 0);
+        .max(Comparator.comparing(Given::rank))
+        .filter(latest -> latest.rank().isAfter(given.rank()));
   }
 
   private void attempt(long nowUs, Visit visit, Given given) {
     Instruction instruction = given.instruction();
     String group = instruction.group();
     if (inForce.byGroup().get(group) instanceof Assignments.Entry entry
-        && entry.stamp().compareTo(given.stamp()) >= 0) {
+        && !given.rank().isAfter(entry.rank())) {
       return;
     }
     try {
@@ -163,7 +170,7 @@ final class Obedience {
         throw new IllegalArgumentException("only its settings choose its fleet group");
       }
       switch (instruction.wish()) {
-        case Instruction.Widen(String credential) -> widen(nowUs, credential);
+        case Instruction.Widen sent -> widen(nowUs, sent);
         case Instruction.Join _ -> {
           requireGranted(group, "it is not granted ");
           join(nowUs, group);
@@ -171,9 +178,7 @@ final class Obedience {
         }
         case Instruction.Leave(List<String> instead) -> {
           instead.forEach(other -> requireGranted(other, "it stays until it is granted "));
-          if (isGranted(group)) {
-            visit.ask(nowUs, new Request.Resign(group, null));
-          }
+          leave(nowUs, visit, group);
           note(given, false);
         }
       }
@@ -182,15 +187,38 @@ final class Obedience {
     }
   }
 
-  private void widen(long nowUs, String base64) {
+  /** It is obeyed only while the node runs with that very credential, or a later one. */
+  private void widen(long nowUs, Instruction.Widen sent) {
     Credential offered =
-        Assignments.check(base64, host.identity().authority())
+        Assignments.check(sent.credential(), host.identity().authority())
             .orElseThrow(() ->
                 new IllegalArgumentException("that credential is damaged, or another authority's"));
     Credential held = host.identity().latest();
-    if (!held.hasKeysOf(offered) || !held.grantsAllOf(offered)) {
-      host.widen(nowUs, offered);
-      inForce = inForce.with(offered);
+    boolean wasSent = inForce.credential().filter(offered::equals).isPresent();
+    if (held.equals(offered)
+        || (held.isLaterOfSameDevice(offered) && (wasSent || held.grantsAllOf(offered)))) {
+      return;
+    } else if (inForce
+        .credential()
+        .filter(it -> it.isLaterOfSameDevice(offered) && !it.grantsAllOf(offered))
+        .isPresent()) {
+      throw new IllegalArgumentException("it has been sent a later credential, which grants less");
+    }
+    var _ = host.identity().restartedWith(offered, Base64.getDecoder().decode(sent.pass()));
+    inForce = inForce.with(offered, sent.pass());
+    if (!offered.widens(held)) {
+      // Its links and views name the credential in use, which a revocation could void alone (G11).
+      throw new IllegalArgumentException(
+          "it takes that credential only at a restart of its node"
+              + (unsaved.isEmpty() ? "" : ", and cannot save it: " + unsaved));
+    }
+    host.widen(nowUs, offered);
+  }
+
+  private void leave(long nowUs, Visit visit, String group) {
+    visit.ask(nowUs, new Request.Resign(group, null));
+    if (host.switchboard().protocol().belongs(group)) {
+      throw new IllegalArgumentException("it has no credential left with which to leave " + group);
     }
   }
 
@@ -209,7 +237,8 @@ final class Obedience {
     inForce =
         inForce.with(
             it.group(),
-            new Assignments.Entry(joins, given.stamp(), it.coordinator(), isNamed, false));
+            new Assignments.Entry(
+                joins, given.stamp(), it.timeUs(), it.coordinator(), isNamed, false));
     host.log(
         "assigned %s=%s by=%s".formatted(joins ? "join" : "leave", it.group(), it.coordinator()));
   }
@@ -272,7 +301,8 @@ final class Obedience {
 
   private void vouch(long nowUs, Visit visit, String group, Assignments.Entry entry) {
     String me = host.identity().name();
-    Given given = Obeyed.given(me, group, entry.joins(), entry.coordinator(), entry.stamp());
+    Given given =
+        Obeyed.given(me, group, entry.joins(), entry.coordinator(), entry.stamp(), entry.timeUs());
     Obeyed obeyed = new Obeyed(given, answerToObeyed(given));
     if (!visit.board.at(obeyed.key()).map(Board.Post::text).equals(Optional.of(obeyed.text()))) {
       visit.put(nowUs, obeyed.key(), obeyed.text(), Draft.FOR_EVER);
@@ -338,7 +368,7 @@ final class Obedience {
         .map(later -> later.instruction().coordinator())
         .or(() ->
             Optional.ofNullable(inForce.byGroup().get(given.instruction().group()))
-                .filter(entry -> entry.stamp().compareTo(given.stamp()) > 0)
+                .filter(entry -> entry.rank().isAfter(given.rank()))
                 .map(Assignments.Entry::coordinator));
   }
 }

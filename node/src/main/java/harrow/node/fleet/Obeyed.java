@@ -10,9 +10,10 @@ import java.util.Optional;
  * instruction does not: at the device's next site, and after its coordinator has been revoked.
  */
 public record Obeyed(Given given, Answer answer) {
-  static Given given(String device, String group, boolean joins, String coordinator, String stamp) {
+  static Given given(
+      String device, String group, boolean joins, String coordinator, String stamp, long timeUs) {
     Instruction.Wish wish = joins ? new Instruction.Join() : new Instruction.Leave(List.of());
-    return new Given(new Instruction(device, group, coordinator, wish), stamp);
+    return new Given(new Instruction(device, group, coordinator, wish, timeUs), stamp);
   }
 
   String key() {
@@ -24,6 +25,7 @@ public record Obeyed(Given given, Answer answer) {
         .json()
         .put("joins", given.instruction().wish() instanceof Instruction.Join)
         .put("coordinator", given.instruction().coordinator())
+        .put("time_us", given.instruction().timeUs())
         .toString();
   }
 
@@ -41,7 +43,8 @@ public record Obeyed(Given given, Answer answer) {
                               Names.checkGroup(parts.get(2)),
                               json.path("joins").asBoolean(),
                               Names.checkNode(json.path("coordinator").asText()),
-                              answer.stamp()),
+                              answer.stamp(),
+                              json.path("time_us").asLong()),
                           answer)));
     } catch (IllegalArgumentException notAName) {
       return Optional.empty();

@@ -1,5 +1,6 @@
 package harrow.node.fleet;
 
+import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.station.Agenda.SECOND;
 
 import java.util.Optional;
@@ -19,12 +20,16 @@ final class Reporter {
 
   private static final int BURST = 6;
 
+  /** A disk that takes longer over a report hangs. A coordinator learns that within two minutes. */
+  private static final long HUNG_US = 60 * SECOND;
+
   private final Host host;
   private final Digest digest;
   private final String key;
   private long lookUs = Long.MIN_VALUE;
   private long repeatUs = Long.MIN_VALUE;
   private long bucketFullUs = Long.MIN_VALUE;
+  private long putUs = NEVER;
   private boolean differed;
 
   /** The text that was last put, and the stamp that the board had then. */
@@ -49,11 +54,30 @@ final class Reporter {
       incarnation = visit.incarnation();
       reportNow();
     }
+    if (putUs != NEVER && (!visit.isPutting(key) || nowUs - putUs >= HUNG_US)) {
+      putUs = NEVER;
+      disownIfOutdated(nowUs, visit);
+    }
     if (nowUs >= lookUs && !visit.isPutting(key)) {
       lookUs = nowUs + LOOK_US;
       look(nowUs, visit);
     }
     return lookUs > nowUs ? lookUs : nowUs + LOOK_US;
+  }
+
+  /**
+   * A report is current only while the incarnation that wrote it is in the view. So a device that
+   * cannot save the next one ends that incarnation, which takes no disk.
+   */
+  private void disownIfOutdated(long nowUs, Visit visit) {
+    if (visit.board.at(key).orElse(null) instanceof Board.Post stored
+        && !stored.text().equals(latest)
+        && Report.parse(stored.text())
+            .filter(it -> it.incarnation().equals(incarnation))
+            .isPresent()) {
+      host.log("cannot save its report, so coordinators will show this device as stale");
+      visit.renew(nowUs, "this node cannot save its report");
+    }
   }
 
   private void look(long nowUs, Visit visit) {
@@ -71,6 +95,7 @@ final class Reporter {
       repeatUs = nowUs + Report.period(text, credentialBytes).toSeconds() * SECOND;
       bucketFullUs =
           Math.min(Math.max(bucketFullUs, nowUs), nowUs + (BURST - 1) * CHANGE_US) + CHANGE_US;
+      putUs = nowUs;
       latest = text;
       replaced = stamp;
       differed = false;

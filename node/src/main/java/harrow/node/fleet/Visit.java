@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +52,6 @@ final class Visit implements Outlet {
   private long puts;
   private long retryUs = Long.MIN_VALUE;
   private long newsUs;
-  private long afterUs;
 
   /** It keeps the values of those keys, and calls {@code wake} when {@link #advance} has work. */
   Visit(Switchboard switchboard, String me, String group, Predicate<String> keys, Runnable wake) {
@@ -107,8 +107,8 @@ final class Visit implements Outlet {
 
   private void read(long nowUs, StoreNotice notice) {
     switch (notice) {
-      case StoreNotice.Value(Replica.Value value) -> take(nowUs, value);
-      case StoreNotice.Conflict conflict -> take(nowUs, conflict.value());
+      case StoreNotice.Value(Replica.Value value) -> take(nowUs, value, board::take);
+      case StoreNotice.Conflict conflict -> take(nowUs, conflict.value(), board::takeLoser);
       case StoreNotice.Stored stored
           when unstored.remove(stored.ref()) instanceof Map.Entry<String, String> put ->
           board.take(new Board.Post(put.getKey(), me, stored.stamp().text(), put.getValue(), 0));
@@ -119,7 +119,7 @@ final class Visit implements Outlet {
     }
   }
 
-  private void take(long nowUs, Replica.Value value) {
+  private void take(long nowUs, Replica.Value value, Consumer<Board.Post> taker) {
     newsUs = nowUs;
     Draft draft = value.record().draft();
     // What stands in for a revoked device's value has a stamp that its author never gave it.
@@ -127,7 +127,7 @@ final class Visit implements Outlet {
       board.drop(draft.key());
     } else if (keys.test(draft.key())) {
       String text = draft.clear() ? "" : new String(draft.payload().bytes(), UTF_8);
-      board.take(
+      taker.accept(
           new Board.Post(draft.key(), value.author(), value.record().stamp().text(), text, 0));
     }
   }
@@ -163,11 +163,6 @@ final class Visit implements Outlet {
     return view == null ? "" : view.me().substring(me.length() + 1);
   }
 
-  /** What it puts from now on is stamped after that time. */
-  void stampAfter(long timeUs) {
-    afterUs = timeUs;
-  }
-
   /** Returns false if it cannot take one for that key just now. The board shows if it is stored. */
   boolean put(long nowUs, String key, String text, long lifetimeS) {
     if (!isInformed() || nowUs < retryUs || isPutting(key)) {
@@ -178,7 +173,7 @@ final class Visit implements Outlet {
     Payload payload = new Payload(text.getBytes(UTF_8), true);
     Draft draft = new Draft(key, payload, false, lifetimeS);
     Request.Send live = new Request.Send(group, ref, payload);
-    ask(nowUs, new Request.ForStore(new StoreRequest.Put(live, draft, "", null, afterUs)));
+    ask(nowUs, new Request.ForStore(new StoreRequest.Put(live, draft, "", null)));
     return true;
   }
 
@@ -188,6 +183,12 @@ final class Visit implements Outlet {
 
   void ask(long nowUs, Request request) {
     switchboard.handle(nowUs, session, request);
+  }
+
+  /** Ends the node's membership, so that the next has another incarnation. */
+  void renew(long nowUs, String reason) {
+    switchboard.vacate(nowUs, group, reason);
+    informed = false;
   }
 
   void close(long nowUs) {

@@ -77,18 +77,11 @@ public record Settings(
     if (options.credentials() == null) {
       throw new IOException("give --credentials DIR, which 'harrow ca issue' makes, or --config");
     }
-    Identity identity = CredentialFiles.loadIdentity(options.credentials());
+    Identity installed = CredentialFiles.loadIdentity(options.credentials());
     if (options.relay() && !options.groups().isEmpty()) {
       throw new IOException("a relay is in no group: leave out --group, or --relay");
     }
     options.signedGroups().forEach(Names::checkGlob);
-    for (String group : options.groups()) {
-      if (!identity.credential().grants(Names.checkGroup(group))) {
-        throw new IOException(
-            "%s is not granted the group %s, only %s"
-                .formatted(identity.name(), group, identity.credential().grants()));
-      }
-    }
     if (options.groups().stream().distinct().count() > MAX_GROUPS) {
       throw new IOException("a node can be in at most " + MAX_GROUPS + " groups");
     }
@@ -98,9 +91,17 @@ public record Settings(
         options.state() != null
             ? options.state()
             : DefaultPaths.state(
-                identity.name(),
+                installed.name(),
                 options.credentials(),
                 text -> troubles.add(new Trouble(Trouble.Cause.STATE, text)));
+    Identity identity = StartingIdentity.of(installed, options.credentials(), state);
+    for (String group : options.groups()) {
+      if (!identity.credential().grants(Names.checkGroup(group))) {
+        throw new IOException(
+            "%s is not granted the group %s, only %s"
+                .formatted(identity.name(), group, identity.credential().grants()));
+      }
+    }
     return new Settings(
         identity,
         options.credentials(),

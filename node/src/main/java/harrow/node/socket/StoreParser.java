@@ -30,7 +30,7 @@ record StoreParser(RequestParser line) {
             line.count("min_members", 0),
             line.priority(),
             line.view());
-    return new StoreRequest.Put(send, draft, claim, stamp("stamp"), 0, date());
+    return new StoreRequest.Put(send, draft, claim, stamp("stamp"), date());
   }
 
   private StoreRequest.Put.@Nullable Date date() {

@@ -80,8 +80,7 @@ class DatedPutTest {
     Draft draft = new Draft("road", payload, false, Draft.FOR_EVER);
     client.ask(
         new Request.ForStore(
-            new StoreRequest.Put(
-                new Request.Send(GROUP, text, payload), draft, "", null, 0, date)));
+            new StoreRequest.Put(new Request.Send(GROUP, text, payload), draft, "", null, date)));
     net.runFor(SECOND);
     return told(client, StoreNotice.Stored.class).toList().getLast().stamp();
   }

@@ -5,7 +5,10 @@ import static harrow.protocol.station.Agenda.SECOND;
 import static harrow.protocol.station.Promised.HEAL_US;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harrow.crypto.CertificateAuthority;
 import harrow.crypto.Credential;
+import harrow.crypto.Entropy;
+import harrow.crypto.Pass;
 import harrow.node.clients.Request;
 import harrow.node.fleet.Answer.Result;
 import harrow.node.fleet.Instruction.Given;
@@ -142,7 +145,7 @@ class ObedienceTest {
   /** Sends ana a wider credential of that device. */
   private Given widen(Device whose) {
     Credential wider = region.ca.widen(whose.identity().latest(), List.of("evac"));
-    return hq.instruct(ana, "", Instruction.Widen.to(wider.encode()));
+    return hq.instruct(ana, "", Instruction.Widen.to(wider.encode(), new byte[0]));
   }
 
   @Test
@@ -222,17 +225,150 @@ class ObedienceTest {
 
   @Test
   void aFastClockAtItsFormerSiteDoesNotMakeADeviceDeafAtItsNext() {
-    ben.wallErrorUs = 6000 * MINUTE;
-    ben.kill();
-    ben.emptyState();
-    ben.start();
-    region.run(MINUTE);
+    speedUpTheValley();
     answerTo(hq.instruct(ana, "boats", JOIN));
     ana.fleet = "fleet.port";
     ana.restart();
     hq.boardOf(ana);
 
     assertThat(answerTo(hq.instruct(ana, "boats", LEAVE)).result()).isEqualTo(Result.DONE);
+  }
+
+  @Test
+  void norDoesItIfTheInstructionIsGivenWhileItTravels() {
+    speedUpTheValley();
+    answerTo(hq.instruct(ana, "boats", JOIN));
+    ana.kill();
+    ana.fleet = "fleet.port";
+
+    Given leave = hq.instruct(ana, "boats", LEAVE);
+    ana.start();
+    region.run(2 * HEAL_US);
+
+    assertThat(answerTo(leave).result()).isEqualTo(Result.DONE);
+  }
+
+  @Test
+  void aRestoredCoordinatorsLaterInstructionOutranksItsOwnWithTheHigherStamp() {
+    speedUpTheValley();
+    north.kill();
+    Given join = hq.instruct(ana, "boats", JOIN);
+    answerTo(join);
+    region.cutOff.add("valley");
+    hq.kill();
+    hq.emptyState();
+    hq.start();
+    region.run(HEAL_US);
+
+    Given leave = hq.instruct(ana, "boats", LEAVE);
+    region.cutOff.clear();
+    region.run(MINUTE);
+
+    assertThat(leave.stamp()).isLessThan(join.stamp());
+    assertThat(ana.groups()).containsExactly("ops");
+    assertThat(answerTo(leave).result()).isEqualTo(Result.DONE);
+    assertThat(hq.boardOf(ana).crossing(leave)).contains(join);
+  }
+
+  private void speedUpTheValley() {
+    ben.wallErrorUs = 6000 * MINUTE;
+    ben.kill();
+    ben.emptyState();
+    ben.start();
+    region.run(MINUTE);
+  }
+
+  @Test
+  void aCoordinatorStaysForADeviceThatWasKeptAtItsDeputysEnd() {
+    var kept = keepAna();
+    ana.installed = ana.installed.under(kept.credential());
+    ana.restart();
+    hq.switchboard().protocol().revoke(region.nowUs, kept.end().encode());
+    region.run(HEAL_US);
+    ana.kill();
+    ben.kill();
+    north.kill();
+
+    hq.instruct(ana, "boats", JOIN);
+    region.run(5 * MINUTE);
+
+    assertThat(hq.memberships()).contains(ana.fleet());
+  }
+
+  @Test
+  void aCredentialThatOutlastsADeputyIsDoneOnlyOnceTheDeviceRunsWithIt() throws IOException {
+    var kept = keepAna();
+    byte[] credential = kept.credential().encode();
+    assertThat(
+            answerTo(hq.instruct(ana, "", Instruction.Widen.to(credential, new byte[0]))).reason())
+        .contains("needs the file `pass`");
+    region.ca.passFor(kept.credential()).orElseThrow().save(dir);
+
+    Given sent =
+        hq.instruct(
+            ana, "", Instruction.Widen.to(credential, Pass.beside(dir.resolve("credential"))));
+
+    assertThat(answerTo(sent).reason()).contains("only at a restart");
+    ana.restart();
+    hq.switchboard().protocol().revoke(region.nowUs, kept.end().encode());
+    region.run(2 * HEAL_US);
+    assertThat(answerTo(sent).result()).isEqualTo(Result.DONE);
+    assertThat(ana.identity().pass()).isPresent();
+    assertThat(hq.switchboard().protocol().absence("ops").missing()).isEmpty();
+  }
+
+  private CertificateAuthority.Kept keepAna() {
+    var deputy = region.ca.appoint(List.of("ana"), List.of("ops"), Entropy.seeded(2));
+    return region.ca.keep(deputy.warrants().getFirst(), List.of(ana.installed.credential()));
+  }
+
+  @Test
+  void oneThatDropsAGrantIsNotCalledTaken() {
+    Credential narrower = region.ca.signAgain("ana", List.of("ops", ana.fleet()));
+
+    Given sent = hq.instruct(ana, "", Instruction.Widen.to(narrower.encode(), new byte[0]));
+
+    assertThat(answerTo(sent).reason()).contains("lacks groups");
+  }
+
+  @Test
+  void aNamedGroupIsStayedInAgainOnceAClientHasEndedTheLeave() {
+    answerTo(hq.instruct(ana, "ops", LEAVE));
+    ben.visit(ben).ask(region.nowUs, new Request.Resign("ops", null));
+    region.run(HEAL_US);
+
+    ana.join("ops", false).close();
+    ben.join("ops", false).close();
+    region.run(HEAL_US);
+
+    assertThat(List.of(ana, ben)).allMatch(it -> it.groups().contains("ops"));
+  }
+
+  @Test
+  void aLeaveThatAnOldStateDirectoryLosesIsMadeAgain() {
+    ben.kill();
+    north.kill();
+    ana.coordinators = List.of("ana");
+    ana.restart();
+    region.run(HEAL_US);
+    Runnable restore = ana.backUpState();
+    for (Instruction.Wish wish : List.of(LEAVE, JOIN)) {
+      ana.instruct(ana, "ops", wish);
+      region.run(2 * HEAL_US);
+    }
+    region.cutOff.add("valley");
+    ana.instruct(ana, "ops", LEAVE);
+    region.run(2 * HEAL_US);
+    ana.kill();
+    restore.run();
+    ana.start();
+    region.run(HEAL_US);
+
+    ana.restart();
+    region.cutOff.clear();
+    region.run(2 * MINUTE);
+
+    assertThat(hq.switchboard().protocol().absence("ops").missing()).doesNotContain("ana");
   }
 
   private List<String> groupsUnder(String named) {

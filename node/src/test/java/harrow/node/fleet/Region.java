@@ -10,6 +10,10 @@ import harrow.crypto.Credential;
 import harrow.crypto.CredentialException;
 import harrow.crypto.Entropy;
 import harrow.crypto.Identity;
+import harrow.node.clients.Notice;
+import harrow.node.clients.Outlet;
+import harrow.node.clients.Request;
+import harrow.node.clients.Session;
 import harrow.node.clients.Store;
 import harrow.node.clients.Switchboard;
 import harrow.node.store.InlineStore;
@@ -33,6 +37,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
@@ -149,12 +154,12 @@ final class Region implements AutoCloseable {
 
     private Agent agent;
 
-    private final Identity installed;
+    Identity installed;
     private final List<Visit> visits = new ArrayList<>();
     private Identity identity;
     private Memory memory = Memory.EMPTY;
     private Switchboard switchboard;
-    private InlineStore store;
+    InlineStore store;
     private AssignmentFiles files;
     private int disks;
     private long dueUs = NEVER;
@@ -169,8 +174,9 @@ final class Region implements AutoCloseable {
     }
 
     void start() {
-      identity = installed;
       Path state = directory.resolve(name + "-" + disks);
+      files = new AssignmentFiles(state, List.of(directory.resolve(name)), installed, log::add);
+      identity = files.load().all().over(installed);
       List<Address> seeds =
           Stream.concat(devices.keySet().stream().limit(1), peersOutside.stream())
               .filter(it -> !it.equals(address))
@@ -184,7 +190,8 @@ final class Region implements AutoCloseable {
           new MachineTime(() -> nowUs, () -> EPOCH_US + nowUs + wallErrorUs, "boot", 0);
       store = new InlineStore(state.resolve("store"), identity, time, entropy, Limits.DEFAULT);
       switchboard.useStore(new Prompt(), identity.authority(), entropy);
-      files = new AssignmentFiles(state, List.of(directory.resolve(name)), identity, log::add);
+      switchboard.stayAfterJoins(named::contains);
+      switchboard.windUp(group -> identity.hasLost(group));
       agent = new Agent(this, reports ? fleet() : "", coordinators, files.load(), list());
       agent.start(nowUs, named);
       agent.groupsGiven(named).forEach(group -> switchboard.stayIn(nowUs, group));
@@ -218,6 +225,15 @@ final class Region implements AutoCloseable {
       start();
     }
 
+    /** Returns what makes its state directory the present one again, but for the store. */
+    Runnable backUpState() {
+      Memory then = memory;
+      return () -> {
+        disks++;
+        memory = then;
+      };
+    }
+
     /** Its state directory is empty from its next start on. The spare place is as it was. */
     void emptyState() {
       disks++;
@@ -241,16 +257,55 @@ final class Region implements AutoCloseable {
 
     /** Returns once it is on this device's disk, and the client has gone. */
     Instruction.Given instruct(Device other, String group, Instruction.Wish wish) {
-      Instruction instruction = new Instruction(other.name, group, name, wish);
-      return new Instruction.Given(instruction, put(other, instruction.key(), instruction.text()));
+      Visit visit = visit(other);
+      Instruction it =
+          new Instruction(other.name, group, name, wish)
+              .at(EPOCH_US + nowUs + wallErrorUs, List.of(visit.board));
+      return new Instruction.Given(it, put(visit, it.key(), it.text()));
     }
 
     String put(Device other, String key, String text) {
-      Visit visit = visit(other);
+      return put(visit(other), key, text);
+    }
+
+    private String put(Visit visit, String key, String text) {
       assertThat(visit.put(nowUs, key, text, Draft.FOR_EVER)).isTrue();
       await(MINUTE, () -> !visit.isPutting(key));
       leave(visit);
       return visit.board.at(key).map(Board.Post::stamp).orElse("");
+    }
+
+    /** A client of its node that has asked to join that group, and what it has been told. */
+    Client join(String group, boolean passing) {
+      Client client = new Client();
+      client.ask(new Request.Join(group, Optional.empty(), passing));
+      run(5 * SECOND);
+      return client;
+    }
+
+    final class Client implements Outlet {
+      final List<Notice> told = new ArrayList<>();
+      private final Session session = switchboard.connect(this);
+
+      void ask(Request request) {
+        switchboard.handle(nowUs, session, request);
+        stir();
+      }
+
+      void close() {
+        switchboard.disconnect(nowUs, session);
+        stir();
+      }
+
+      @Override
+      public void tell(Notice notice) {
+        told.add(notice);
+      }
+
+      @Override
+      public long backlogBytes() {
+        return 0;
+      }
     }
 
     /** What that device's fleet group shows to a client of this one's. */

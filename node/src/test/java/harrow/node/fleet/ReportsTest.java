@@ -5,12 +5,15 @@ import static harrow.protocol.station.Agenda.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.node.fleet.Region.Device;
+import harrow.node.store.InlineStore;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReportsTest {
   @AutoClose private Region region;
@@ -94,6 +97,30 @@ class ReportsTest {
     region.cutOff.add("valley");
 
     assertThat(reportOf(ana).site()).isEqualTo("valley");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aReportThatCannotBeReplacedIsNoLongerThatOfTheRunInTheView(boolean hangs) {
+    String reported = reportOf(ana).incarnation();
+    ana.store.hangs = hangs;
+    ana.store.fault = hangs ? InlineStore.Fault.NONE : InlineStore.Fault.FULL;
+    ana.troubles = List.of("the disk is bad");
+
+    region.run((hangs ? 110 : 35) * SECOND);
+
+    var fleet =
+        ben.switchboard().protocol().status(region.nowUs).groups().stream()
+            .filter(it -> it.group().equals(ana.fleet()))
+            .findAny()
+            .orElseThrow();
+    assertThat(fleet.members().toString()).contains("ana/").doesNotContain(reported);
+    assertThat(reportOf(ana).incarnation()).isEqualTo(reported);
+
+    ana.store.hangs = false;
+    ana.store.fault = InlineStore.Fault.NONE;
+    region.run(3 * MINUTE);
+    assertThat(reportOf(ana).troubles()).containsExactly("the disk is bad");
   }
 
   private Report reportOf(Device device) {

@@ -70,7 +70,7 @@ public sealed interface DeviceFrame extends Frame {
     }
   }
 
-  /** The sender has taken this credential since the handshake (G11). */
+  /** The sender has taken this credential since the handshake (G11), or had it before (G17). */
   record Widened(byte[] credential) implements DeviceFrame {
     @Override
     public void write(Writer out) {

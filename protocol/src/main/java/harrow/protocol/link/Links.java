@@ -333,6 +333,7 @@ public final class Links {
   /** R2: gives up every peer whose credential has been revoked, a relay after a last errand. */
   public void expelRevoked() {
     for (Link link : List.copyOf(all())) {
+      EarlierGrants.dropRevoked(link, this);
       if (link.isRevoked() && !relays().dismiss(link)) {
         link.poller.expel();
       }

@@ -20,6 +20,10 @@ final class Peer {
 
   private Contact contact;
   private @Nullable Credential credential;
+
+  /** G17: what this run has shown besides, for groups that {@link #credential} no longer grants. */
+  private List<Credential> earlier = List.of();
+
   private long boot;
   private long device;
 
@@ -79,6 +83,7 @@ final class Peer {
 
   void proved(Contact newContact, Credential newCredential, long newBoot) {
     contact = newContact;
+    earlier = newBoot == boot ? earlier : List.of();
     // A handshake may have begun before the peer took the wider credential that it has since shown.
     if (credential == null || newBoot != boot || !credential.widens(newCredential)) {
       credential = newCredential;
@@ -100,6 +105,14 @@ final class Peer {
 
   void widen(Credential wider) {
     credential = wider;
+  }
+
+  List<Credential> earlier() {
+    return earlier;
+  }
+
+  void setEarlier(List<Credential> shown) {
+    earlier = shown;
   }
 
   /**
@@ -133,7 +146,9 @@ final class Peer {
   }
 
   boolean mayJoin(String group) {
-    return credential != null && credential.grants(group);
+    return credential != null
+        && (credential.grants(group)
+            || (!earlier.isEmpty() && earlier.stream().anyMatch(each -> each.grants(group))));
   }
 
   Contact contact() {

@@ -189,12 +189,12 @@ public final class Member implements Comparable<Member> {
 
   /**
    * R4: a copy of a device's key shares its credential too, and only the run tells which. A run may
-   * have taken a wider credential since it joined (G11).
+   * have taken a wider credential since it joined (G11), or be listed under an earlier one (G17).
    */
   public boolean isProvedBy(Credential credential, long run) {
     return origin.run() == run
         && (holds(credential)
-            || (credential.follows(generation) && name().equals(credential.name())));
+            || (credential.generation() > generation && name().equals(credential.name())));
   }
 
   /** About the memory that they take (O9): each one's text three times over, and nine objects. */

@@ -79,6 +79,11 @@ public final class Credentials {
         return wider;
       }
     }
+    for (Credential earlier : identity.earlier()) {
+      if (wanted.names(earlier)) {
+        return earlier;
+      }
+    }
     return wanted.names(identity.credential()) ? identity.credential() : null;
   }
 

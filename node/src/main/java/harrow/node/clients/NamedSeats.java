@@ -1,0 +1,39 @@
+package harrow.node.clients;
+
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** Has the node stay again in a group that its settings name, once a client has ended a leave. */
+final class NamedSeats {
+  private final Set<String> due = new HashSet<>();
+  private Predicate<String> isNamed = _ -> false;
+
+  void name(Predicate<String> groups) {
+    isNamed = groups;
+  }
+
+  void onBelonging(String group) {
+    if (isNamed.test(group)) {
+      due.add(group);
+    }
+  }
+
+  void onResigned(String group) {
+    due.remove(group);
+  }
+
+  void tend(long nowUs, Map<String, Seat> seats) {
+    due.removeIf(group -> !(seats.get(group) instanceof Seat seat) || stands(nowUs, seat));
+  }
+
+  private static boolean stands(long nowUs, Seat seat) {
+    try {
+      seat.stand(nowUs);
+      return true;
+    } catch (IllegalArgumentException stillLeaving) {
+      return false;
+    }
+  }
+}

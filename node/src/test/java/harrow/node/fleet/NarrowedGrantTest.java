@@ -1,0 +1,141 @@
+package harrow.node.fleet;
+
+import static harrow.node.fleet.Region.MINUTE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.crypto.Credential;
+import harrow.crypto.Entropy;
+import harrow.crypto.Warrant;
+import harrow.node.clients.KeptRequest;
+import harrow.node.clients.Notice;
+import harrow.node.clients.Request;
+import harrow.node.clients.StoreUsage;
+import harrow.node.fleet.Region.Device;
+import harrow.protocol.api.Payload;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** G17: the roster takes boats from ben, whose next credential may lie beyond a deputy's. */
+class NarrowedGrantTest {
+  @AutoClose private Region region;
+  private Device hq;
+  private Device cho;
+  private Device ben;
+
+  @BeforeEach
+  void start(@TempDir Path dir) {
+    region = new Region(dir, 1);
+    hq = region.add("hq", "hq", "fleet.*");
+    cho = region.add("cho", "valley", "boats");
+    ben = region.add("ben", "port", "boats");
+    hq.coordinates = true;
+    ben.coordinators = List.of("hq");
+    cho.named = ben.named = List.of("ops", "boats");
+    region.start();
+    region.run(MINUTE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatOnlyItHoldsStillGetsOut(boolean hasDeputy) {
+    saveWhileCutOff();
+    if (hasDeputy) {
+      var _ = appoint();
+    }
+    takeBoatsAway();
+    assertThat(isSoleHolder()).isTrue();
+
+    region.cutOff.clear();
+    region.run(MINUTE);
+
+    assertThat(isSoleHolder()).isFalse();
+    assertThat(ben.groups()).containsExactly("ops");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itCanStillLeaveEvenWithAnEmptiedDisk(boolean isEmptied) {
+    if (isEmptied) {
+      ben.kill();
+      ben.emptyState();
+    }
+    takeBoatsAway();
+    assertThat(missing()).containsExactly("ben");
+
+    var leave = hq.instruct(ben, "boats", new Instruction.Leave(List.of()));
+    region.run(MINUTE);
+
+    assertThat(hq.boardOf(ben).answerTo(leave).orElseThrow().result())
+        .isEqualTo(Answer.Result.DONE);
+    assertThat(missing()).isEmpty();
+  }
+
+  @Test
+  void butItsClientsCanNeitherJoinNorVisit() {
+    saveWhileCutOff();
+    takeBoatsAway();
+
+    for (boolean passing : List.of(false, true)) {
+      assertThat(ben.join("boats", passing).told)
+          .singleElement()
+          .isInstanceOf(Notice.Rejected.class);
+    }
+  }
+
+  @Test
+  void andAVoidCredentialLetsItInNowhere() {
+    saveWhileCutOff();
+    Warrant warrant = appoint();
+    takeBoatsAway();
+    byte[] end = region.ca.keepIfIssuedSince(warrant).orElseThrow().encode();
+
+    cho.switchboard().protocol().revoke(region.nowUs, end);
+    region.cutOff.clear();
+    region.run(MINUTE);
+
+    assertThat(cho.switchboard().protocol().status(region.nowUs).groups())
+        .filteredOn(it -> it.members().toString().contains("ben/"))
+        .extracting(it -> it.group())
+        .containsExactly("ops");
+    assertThat(isSoleHolder()).isTrue();
+  }
+
+  private Warrant appoint() {
+    return region
+        .ca
+        .appoint(List.of("ben"), List.of("ops"), Entropy.seeded(2))
+        .warrants()
+        .getFirst();
+  }
+
+  private void saveWhileCutOff() {
+    region.cutOff.add("port");
+    region.run(MINUTE);
+    Request.Send send = new Request.Send("boats", "1", new Payload(new byte[] {1}, false));
+    ben.join("boats", false).ask(new Request.ForStore(new KeptRequest.Keep(send, 3600, "", null)));
+    region.run(MINUTE);
+  }
+
+  private void takeBoatsAway() {
+    Credential earlier = ben.installed.credential();
+    Credential narrower = region.ca.signAgain("ben", List.of("ops", ben.fleet()));
+    ben.installed = ben.installed.under(narrower).withEarlier(List.of(earlier));
+    ben.named = List.of("ops");
+    ben.restart();
+    region.run(MINUTE);
+  }
+
+  private boolean isSoleHolder() {
+    return ben.switchboard().stores().stream().anyMatch(StoreUsage::soleHolder);
+  }
+
+  private List<String> missing() {
+    return cho.switchboard().protocol().absence("boats").missing();
+  }
+}
