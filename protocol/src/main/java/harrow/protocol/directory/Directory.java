@@ -12,6 +12,7 @@ import harrow.protocol.frame.NodeFrame.Referral;
 import harrow.protocol.frame.NodeFrame.SharedKey;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
+import harrow.protocol.link.Relays.Standing;
 import harrow.protocol.metered.StandingClaims;
 import harrow.protocol.roster.Rank;
 import harrow.protocol.station.Contact;
@@ -333,9 +334,9 @@ public final class Directory {
   public void onAnswer(Link link) {
     pseudonyms.onAnswer(link);
     backbone.onAnswer(link);
-    boolean isLasting = neighbours.isLasting(link);
-    links.relays().adopt(link, isLasting);
-    if (isLasting || links.relays().contains(link)) {
+    Standing standing = neighbours.standingOf(link);
+    links.relays().adopt(link, standing);
+    if (standing != Standing.INTRODUCED || links.relays().contains(link)) {
       introductions.ask(link);
     }
   }

@@ -4,9 +4,11 @@ import harrow.protocol.api.Address;
 import harrow.protocol.frame.NodeFrame.Introduction;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
+import harrow.protocol.link.Relays.Standing;
 import harrow.protocol.station.Contact;
 import harrow.protocol.station.Station;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -71,6 +73,10 @@ final class Neighbours {
     boolean isLasting() {
       return source.compareTo(Source.RESOLVED) <= 0;
     }
+
+    Standing standing() {
+      return isGiven() ? Standing.GIVEN : isLasting() ? Standing.REMEMBERED : Standing.INTRODUCED;
+    }
   }
 
   private final Station station;
@@ -111,7 +117,7 @@ final class Neighbours {
   }
 
   void onBeacon(Link from) {
-    if (!isLasting(from)) {
+    if (standingOf(from) == Standing.INTRODUCED) {
       renew(Source.CALLED, from, null);
     }
   }
@@ -164,8 +170,11 @@ final class Neighbours {
         .anyMatch(entry -> linkOf(entry) == link);
   }
 
-  boolean isLasting(Link link) {
-    return where(Entry::isLasting).anyMatch(entry -> linkOf(entry) == link);
+  Standing standingOf(Link link) {
+    return where(entry -> entry.isLasting() && linkOf(entry) == link)
+        .map(Entry::standing)
+        .min(Comparator.naturalOrder())
+        .orElse(Standing.INTRODUCED);
   }
 
   /** Takes a new look at the introducers, and returns those that are wanted and do not answer. */
@@ -195,7 +204,7 @@ final class Neighbours {
 
   /** W7: those that could take the place of a lost relay. */
   List<Entry> spareRelays() {
-    return where(entry -> links.relays().wantsSpare(entry.isLasting()) && mayBeSpareRelay(entry))
+    return where(entry -> links.relays().wantsSpare(entry.standing()) && mayBeSpareRelay(entry))
         .toList();
   }
 

@@ -139,8 +139,8 @@ final class Seeker {
   }
 
   /**
-   * W8: one may be a relay, and UDP may be blocked. If another answers that is no relay, it is not.
-   * If it is, every relay is needed, since other devices may have reached any one of them.
+   * W8: one may be a relay, and UDP to it may be blocked, whoever else answers. If that is so,
+   * every relay is needed, since other devices may have reached any one of them.
    */
   private void serveOverTcp(List<Entry> strangers) {
     boolean blocked = links.relays().isAnyOverTcp();
@@ -154,15 +154,11 @@ final class Seeker {
             .filter(this::mayBeRelay)
             .filter(entry -> station.nowUs() - entry.addedUs >= TCP_AFTER_US)
             .toList();
-    boolean pressing =
-        blocked
-            || neighbours
-                .where(this::mayBeRelay)
-                .noneMatch(each -> neighbours.answers(each.address));
+    boolean pressing = blocked || !links.relays().isAnyUp();
     overTcp.serve(
         waiting,
         pressing ? ROUND_US / Math.max(1, waiting.size()) : TCP_AT_LEISURE_US,
-        () -> pressing || links.relays().isAnyUp(),
+        () -> true,
         this::dialOverTcp);
   }
 

@@ -11,6 +11,9 @@ final class Locality {
   /** D12: both ends take the path for a local one, though it may be too slow to show that. */
   boolean agreed;
 
+  /** A path through a relay leaves the site, whatever the labels or a vote say. */
+  boolean relayed;
+
   private boolean near;
   private boolean labelled;
   private int quickWanted = 1;
@@ -55,16 +58,16 @@ final class Locality {
 
   /** Whether another sample may well show that the path is near. */
   boolean seemsNear() {
-    return !labelled && isFar() && quickWanted < QUICK_IN_A_ROW;
+    return !labelled && !relayed && isFar() && quickWanted < QUICK_IN_A_ROW;
   }
 
   /** Whether the path leaves the site, or may. */
   boolean isFar() {
-    return !near && !agreed;
+    return relayed || (!near && !agreed);
   }
 
   /** M1: a vote can be wrong, and nothing but the bill would show that on an idle link. */
   boolean isFree() {
-    return near;
+    return near && !relayed;
   }
 }

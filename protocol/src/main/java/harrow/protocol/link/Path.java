@@ -16,6 +16,7 @@ import harrow.protocol.path.PathMtu;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Level;
 import harrow.protocol.station.Promised;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the peer's headers (L2): keeps its clock to echo, and passes what they show of delay, loss
@@ -57,6 +58,10 @@ final class Path implements Outbound.Fates {
   private long reportedUs = LONG_AGO;
   private int unechoedHeaders;
   private boolean contradicted;
+
+  /** Null unless the route leads through a relay. */
+  private @Nullable SharedLeg leg;
+
   private int paddedEchoed;
 
   /** Whether the newest echo was a sample. If not, the estimator's queue is an old one. */
@@ -92,6 +97,13 @@ final class Path implements Outbound.Fates {
     straggler.forget();
     estimator = new PathEstimator();
     review();
+  }
+
+  /** The route is new, and begins with that leg to a relay, or with none. */
+  void setLeg(@Nullable SharedLeg toRelay) {
+    leg = toRelay;
+    locality.relayed = leg != null;
+    mtu.reserve(leg != null ? RoutePacket.Relayed.OVERHEAD_BYTES : 0);
   }
 
   /** A node that is pressed works through the replies late, which is no queue at its uplink. */
@@ -327,7 +339,11 @@ final class Path implements Outbound.Fates {
       // An idle link has no chunks to lose, but its heartbeat has come back.
       uplink.onLosses.note(this, nowUs, lostSinceReport > 0);
       if (settled > 0 && !(outsider && uplink.onLosses.contradicts(this, nowUs))) {
-        controller().onLoss(nowUs, echoedUs, lostSinceReport / (double) settled);
+        if (leg != null) {
+          leg.onReport(controller(), nowUs, echoedUs, settled, lostSinceReport);
+        } else {
+          controller().onLoss(nowUs, echoedUs, lostSinceReport / (double) settled);
+        }
       }
       arrivedSinceReport = lostSinceReport = 0;
     }

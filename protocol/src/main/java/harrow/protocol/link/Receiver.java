@@ -162,7 +162,7 @@ final class Receiver {
     boolean direct = route.isDirect() && former.isDirect();
     if (direct ? !link.isFar() && leavesNetwork(former, route) : !route.equals(former)) {
       path.startOver();
-      path.mtu.reserve(route.isRelayed() ? RoutePacket.Relayed.OVERHEAD_BYTES : 0);
+      path.setLeg(route.isRelayed() ? links.routes.relays.leg : null);
     } else if (!route.equals(former)) {
       path.distance = new Distance();
     }

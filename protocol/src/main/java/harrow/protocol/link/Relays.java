@@ -10,6 +10,7 @@ import harrow.protocol.session.Session;
 import harrow.protocol.station.Promised;
 import harrow.protocol.station.Station;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -19,7 +20,15 @@ import org.jspecify.annotations.Nullable;
  * The relays that this node uses. It stays in touch with each, so that others can reach it (W7).
  */
 public final class Relays {
-  /** A further one takes the place of one that is lost, or else is not used. */
+  /** How this node came to know of a relay, the best reason to use it first. */
+  public enum Standing {
+    /** The operator has given it for this run. Other devices may know of no other. */
+    GIVEN,
+    REMEMBERED,
+    INTRODUCED
+  }
+
+  /** A further one takes the place of one that is lost or was not given, or else is not used. */
   private static final int MAX_RELAYS = 4;
 
   /** A NAT may forget a mapping after 30 s, and a heal has 10 s to find one that has changed. */
@@ -28,9 +37,12 @@ public final class Relays {
   /** The longest pause between two tries while no relay answers. */
   private static final long RETRY_US = SECOND;
 
+  /** While links are overdue, a relay that answers is asked again this often. */
+  private static final long CHECK_US = Promised.FADE_US / 2;
+
   private final class Relay {
     final Link link;
-    final boolean isNamed;
+    Standing standing;
 
     /** Where the relay sees this node. */
     @Nullable Address seenAt;
@@ -43,9 +55,9 @@ public final class Relays {
     /** When a revoked relay has had its time to pass on the news. */
     long expelUs = NEVER;
 
-    Relay(Link link, boolean isNamed) {
+    Relay(Link link, Standing standing) {
       this.link = link;
-      this.isNamed = isNamed;
+      this.standing = standing;
     }
 
     boolean isWaiting() {
@@ -56,6 +68,25 @@ public final class Relays {
       return link.hasSession()
           && !(isWaiting()
               && station.nowUs() - waitingSinceUs > 2 * Promised.FADE_US + link.longRttUs());
+    }
+
+    boolean yieldsTo(Standing other) {
+      return !link.isDismissed && (!isUp() || (other == Standing.GIVEN && standing != other));
+    }
+
+    /** Whether it has left two questions unanswered, while another relay has answered. */
+    boolean isAtFault() {
+      return isWaiting()
+          && station.nowUs() - waitingSinceUs > 2 * (link.longRttUs() + Watch.ACK_DELAY_US)
+          && relays.stream()
+              .anyMatch(other -> other.link.reachability.confirmedUs() >= waitingSinceUs);
+    }
+
+    void askUnlessAskedWithin(long gapUs) {
+      if (!isWaiting() && station.nowUs() - askedUs >= gapUs) {
+        ask();
+        station.agenda.wakeAt(askAtUs(this));
+      }
     }
 
     void ask() {
@@ -69,6 +100,8 @@ public final class Relays {
       askedUs = station.nowUs();
     }
   }
+
+  final SharedLeg leg = new SharedLeg();
 
   private final Station station;
 
@@ -86,20 +119,24 @@ public final class Relays {
    * Uses that peer as a relay, if it is one. One that the operator has not named must be enrolled
    * for no group, and is taken only in the place of relays that are all lost.
    */
-  public void adopt(Link link, boolean isNamed) {
-    if (!link.peer.isRelay()
-        || station.isRelay
-        || numberOf(link) >= 0
-        || !(isNamed || (link.hasNoGrants() && areAllNamedLost()))) {
+  public void adopt(Link link, Standing standing) {
+    if (!link.peer.isRelay() || station.isRelay) {
       return;
     }
-    if (relays.size() < MAX_RELAYS) {
-      relays.add(new Relay(link, isNamed));
-    } else {
-      relays.stream()
-          .filter(relay -> !relay.isUp() && !relay.link.isDismissed)
-          .findFirst()
-          .ifPresent(lost -> relays.set(relays.indexOf(lost), new Relay(link, isNamed)));
+    int number = numberOf(link);
+    if (number >= 0) {
+      if (standing == Standing.GIVEN) {
+        relays.get(number).standing = standing;
+      }
+    } else if (standing != Standing.INTRODUCED || (link.hasNoGrants() && areAllNamedLost())) {
+      if (relays.size() < MAX_RELAYS) {
+        relays.add(new Relay(link, standing));
+      } else {
+        relays.stream()
+            .filter(relay -> relay.yieldsTo(standing))
+            .min(Comparator.comparing(Relay::isUp))
+            .ifPresent(other -> relays.set(relays.indexOf(other), new Relay(link, standing)));
+      }
     }
   }
 
@@ -131,13 +168,16 @@ public final class Relays {
     return relays.stream().anyMatch(Relay::isUp);
   }
 
-  /** Whether {@link #adopt} would now take such a relay in the place of one that is lost. */
-  public boolean wantsSpare(boolean isNamed) {
-    return !relays.stream().allMatch(Relay::isUp) && (isNamed || areAllNamedLost());
+  /** Whether {@link #adopt} would now take such a relay in the place of another. */
+  public boolean wantsSpare(Standing standing) {
+    return relays.stream().anyMatch(relay -> relay.yieldsTo(standing))
+        && (standing != Standing.INTRODUCED || areAllNamedLost());
   }
 
   private boolean areAllNamedLost() {
-    return !relays.isEmpty() && relays.stream().noneMatch(relay -> relay.isNamed && relay.isUp());
+    return !relays.isEmpty()
+        && relays.stream()
+            .noneMatch(relay -> relay.standing != Standing.INTRODUCED && relay.isUp());
   }
 
   /** Whether any was last reached over TCP, which shows that UDP is blocked. */
@@ -179,14 +219,26 @@ public final class Relays {
   void forEachWayTo(Peer peer, Consumer<Address> visit) {
     for (int number = 0; number < relays.size(); number++) {
       Relay relay = relays.get(number);
-      if (relay.isUp()) {
+      if (relay.isUp() && !relay.isAtFault()) {
         visit.accept(Address.relayed(number, peer.device()));
-        if (!relay.isWaiting() && station.nowUs() - relay.askedUs >= RETRY_US) {
-          relay.ask();
-          station.agenda.wakeAt(askAtUs(relay));
-        }
+        relay.askUnlessAskedWithin(RETRY_US);
       }
     }
+  }
+
+  /**
+   * W4: an answer through a relay is overdue. All links through one relay share the leg to it, so
+   * the relays are asked once for all of them.
+   */
+  void onOverdue() {
+    relays.stream()
+        .filter(relay -> relay.isUp() && !relay.link.isRevoked())
+        .forEach(relay -> relay.askUnlessAskedWithin(CHECK_US));
+  }
+
+  /** Whether that route leads through a relay that is silent, while another is not. */
+  boolean blames(Address route) {
+    return route.isRelayed() && relays.get(route.relay()).isAtFault();
   }
 
   /** A peer that seems to be on this machine's own network has one dial to answer there first. */

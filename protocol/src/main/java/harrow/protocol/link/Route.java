@@ -110,6 +110,9 @@ final class Route {
     if (isInDoubt()) {
       search();
       station.agenda.wakeAt(station.nowUs() + CHALLENGE_GAP_US);
+    } else if (address.isRelayed() && isLate()) {
+      routes.relays.onOverdue();
+      station.agenda.wakeAt(station.nowUs() + CHALLENGE_GAP_US);
     } else {
       upgradeIfDue();
       station.agenda.wakeAt(link.watch.detector.overdueAtUs());
@@ -294,10 +297,13 @@ final class Route {
   }
 
   private void take(Address next) {
+    if (!(address.isRelayed() && next.isRelayed())) {
+      // Another relay is no news of a direct way.
+      upgrades.reset();
+    }
     address = next;
     heardUs = takenUs = station.nowUs();
     hollowRounds = 0;
-    upgrades.reset();
     candidates.forEach(candidate -> candidate.wins = 0);
   }
 
@@ -338,11 +344,17 @@ final class Route {
   }
 
   private boolean isInDoubt() {
-    if (station.isMetered && !link.isFar()) {
-      // A search crosses the uplink, so one lost beat on the local network is not worth one.
-      return link.isSuspect() || link.isDown() || isFruitless();
+    if (link.isSuspect() || link.isDown() || isFruitless()) {
+      return true;
+    } else if (address.isRelayed()) {
+      return isLate() && routes.relays.blames(address);
     }
-    return link.watch.isOverdue() || link.isSilent() || isFruitless();
+    // A search crosses the uplink, so one lost beat on a metered site's network is not worth one.
+    return isLate() && (link.isFar() || !station.isMetered);
+  }
+
+  private boolean isLate() {
+    return link.watch.isOverdue() || link.isSilent();
   }
 
   /** Whether the link's own packets have had time to show that this route does not carry them. */

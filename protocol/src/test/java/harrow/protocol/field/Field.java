@@ -97,6 +97,9 @@ final class Field extends Network {
   /** The one TCP port that every firewall lets through, if it has begun to block UDP. */
   int onlyTcpPort;
 
+  /** The addresses that UDP reaches all the same. */
+  final List<Address> openToUdp = new ArrayList<>();
+
   @Override
   public void carry(Computer from, Address to, byte[] datagram) {
     if (uplinkRates.get(from.site) instanceof Integer rate && !from.network().contains(to)) {
@@ -104,7 +107,7 @@ final class Field extends Network {
       long leavesUs = Math.max(nowUs(), uplinksFreeUs.getOrDefault(from.site, 0L)) + takesUs;
       uplinksFreeUs.put(from.site, leavesUs);
       at(leavesUs, () -> super.carry(from, to, datagram));
-    } else if (onlyTcpPort == 0) {
+    } else if (onlyTcpPort == 0 || openToUdp.contains(to)) {
       super.carry(from, to, datagram);
     } else if (from instanceof Machine sender) {
       for (Machine receiver : machines) {

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import harrow.protocol.api.Address;
+import harrow.protocol.api.Memory;
 import harrow.protocol.api.Payload;
 import harrow.protocol.api.Result;
 import harrow.protocol.api.Send;
@@ -17,6 +18,7 @@ import harrow.protocol.api.Status;
 import harrow.protocol.link.Links;
 import java.net.InetAddress;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -287,6 +289,143 @@ class RelayTest {
     assertThat(peer(members.getFirst(), "ben").way().through()).isEqualTo("spare");
   }
 
+  /** B2181. */
+  @Test
+  void shortOutagesOfTheLegToTheRelaysDrawNoSearchByEachLink() {
+    Machine head = manyBehindNats();
+    Machine unused = relays.getLast();
+    int[] searching = {0};
+    head.tap = (to, _) -> searching[0] += to.equals(unused.address()) ? 1 : 0;
+
+    talkThroughFadesOf(head);
+
+    assertThat(searching[0]).as("one packet for each link and fade").isLessThan(12 * 5);
+    assertThat(members).allMatch(member -> count(member, "route_changes") == 0);
+  }
+
+  /** B2181. */
+  @Test
+  void norDoTheyPassForCongestion() {
+    Machine head = manyBehindNats();
+    var controller = head.internals().links().budget().controller;
+    long congestedUs = controller.congestedUs();
+
+    talkThroughFadesOf(head);
+
+    assertThat(controller.congestedUs()).isEqualTo(congestedUs);
+  }
+
+  /** Returns the root of a group of twelve sites. */
+  private Machine manyBehindNats() {
+    relay();
+    relay().extraUs = 50 * MS;
+    for (int i = 0; i < 12; i++) {
+      member("n" + i, true);
+    }
+    field.run(MINUTE);
+    field.awaitView(0, members);
+    return members.stream()
+        .max(Comparator.comparingLong(member -> packetsWhile(member, () -> talk(SECOND))))
+        .orElseThrow();
+  }
+
+  private void talkThroughFadesOf(Machine head) {
+    for (int second = 0; second < 20; second += 4) {
+      field.cut((one, _) -> one == head);
+      talk(150 * MS);
+      field.heal();
+      talk(3850 * MS);
+    }
+  }
+
+  private static long packetsWhile(Machine machine, Runnable time) {
+    long before = count(machine, "packets_sent");
+    time.run();
+    return count(machine, "packets_sent") - before;
+  }
+
+  /** B2182. */
+  @Test
+  void aGivenRelayIsUsedThoughFourThatAreRememberedAnswerFirst() {
+    Machine given = relayWithFourNearerOnes();
+    Machine ana = behindNat("ana", true);
+    ana.disk = Memory.EMPTY.withPeers(relays.stream().skip(1).map(Machine::address).toList());
+
+    ana.start(given).join(GROUP);
+    behindNat("ben", true).start(given).join(GROUP);
+
+    field.awaitView(HEAL_US, members);
+  }
+
+  /** B2182. */
+  @Test
+  void andAgainAfterFourHaveStoodInForIt() {
+    Machine given = relayWithFourNearerOnes();
+    behindNat("ana", true).start(given).join(GROUP);
+    field.run(2 * MINUTE);
+    given.kill();
+    field.run(2 * MINUTE);
+    given.start();
+    field.run(HEAL_US);
+
+    behindNat("ben", true).start(given).join(GROUP);
+
+    field.awaitView(HEAL_US, members);
+  }
+
+  private Machine relayWithFourNearerOnes() {
+    Machine given = relay();
+    given.extraUs = 100 * MS;
+    for (int i = 0; i < 4; i++) {
+      relay().start(given);
+    }
+    field.run(HEAL_US);
+    return given;
+  }
+
+  /** B2183. */
+  @Test
+  void aRelayIsTriedOverTcpThoughAnotherPublicPeerAnswersOverUdp() {
+    field.onlyTcpPort = 443;
+    Machine relay = relay();
+    relay.moveTo(newNat());
+    relay.kill();
+    Machine north = field.add("north", "north");
+    Machine south = field.add("south", "south");
+    for (Machine office : List.of(north, south)) {
+      office.moveTo(Address.v4(0x0b000001 + (members.size() << 24), 7400));
+      office.tcp = true;
+      field.openToUdp.add(office.address());
+      members.add(office);
+    }
+    north.start(relay, south).join(GROUP);
+    south.start(relay, north).join(GROUP);
+    field.run(2 * HEAL_US);
+    field.awaitView(0, members);
+
+    relay.start();
+
+    field.await(HEAL_US, "a relay in use", () -> north.internals().links().relays().isAnyUp());
+  }
+
+  /** B2184. */
+  @Test
+  void aRelayedPeerIsNotLocalThoughItHasTheSameLabel() {
+    Machine relay = relay();
+    Machine ana = field.add("ana", "camp");
+    Machine ben = field.add("ben", "camp");
+    field.cut((one, other) -> one == ana && other == ben);
+    members.add(ana.start(relay).join(GROUP));
+    members.add(ben.start(relay).join(GROUP));
+    field.awaitView(2 * HEAL_US, members);
+
+    assertThat(peer(ana, "ben").way().through()).isEqualTo("relay-0");
+    assertThat(peer(ana, "ben").way().local()).isFalse();
+
+    field.heal();
+    field.await(MINUTE, "a local way", () -> peer(ana, "ben").way().local());
+  }
+
   private void meet(int relayCount, boolean carriers) {
     while (relays.size() < relayCount) {
       relay();
@@ -304,11 +443,15 @@ class RelayTest {
   }
 
   private Machine member(String name, boolean carrier) {
+    return behindNat(name, carrier).start(relays.toArray(Machine[]::new)).join(GROUP);
+  }
+
+  private Machine behindNat(String name, boolean carrier) {
     Machine member = field.add(name, "camp-" + name);
     member.outside = newNat();
     member.onlyDials = true;
     member.symmetricNat = carrier;
-    members.add(member.start(relays.toArray(Machine[]::new)).join(GROUP));
+    members.add(member);
     return member;
   }
 
