@@ -4,6 +4,8 @@ package harrow.protocol.link;
 public enum Background {
   /** No message is confirmed without these, so they take any room, and a larger share. */
   CREDENTIALS(2),
+  /** Sealed messages that another group has long kept off the link. They ask only then (O14). */
+  SENDS(4),
   REGISTER(8),
   STORE(8);
 

@@ -79,6 +79,7 @@ final class BackgroundGate {
     return flow.room(group, false) > 0
         && switch (kind) {
           case CREDENTIALS -> true;
+          case SENDS -> false;
           case REGISTER -> !flow.isClaimed() && (!link.isFar() || uplink.budget.hasSpare());
           case STORE -> !flow.isClaimed() && !(link.isFar() && uplink.budget.isFull());
         };

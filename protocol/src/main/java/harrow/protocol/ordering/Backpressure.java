@@ -1,5 +1,6 @@
 package harrow.protocol.ordering;
 
+import harrow.protocol.link.Background;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
 import harrow.protocol.station.Level;
@@ -62,6 +63,15 @@ record Backpressure(Links links, Spreader spreader, Followers followers) {
   /** Whether bulk must leave the room that there is to something that ranks above it. */
   boolean isClaimed() {
     return followers.anyLink(Link::isClaimed);
+  }
+
+  /** L21: whether each link that is claimed lets bulk have its least share just now. */
+  boolean hasShare() {
+    return !followers.anyLink(link -> link.isClaimed() && !link.hasRoomFor(Background.SENDS));
+  }
+
+  void onShareUsed(int weight) {
+    followers.all().forEach(follower -> follower.link.onSent(Background.SENDS, weight));
   }
 
   boolean carriesRollCall() {

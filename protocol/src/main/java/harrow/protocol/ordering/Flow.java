@@ -30,7 +30,7 @@ final class Flow {
   private final Spreader spreader;
   private final Courier courier;
   private final Backpressure backpressure;
-  private final Upward upward = new Upward();
+  private final Upward upward;
   private final Standstill standstill = new Standstill();
 
   /** Null at all members but one, and there too once it has answered a call. */
@@ -60,7 +60,8 @@ final class Flow {
     spreader = new Spreader(station.agenda, context.links(), view, log, followers);
     backpressure = new Backpressure(context.links(), spreader, followers);
     courier = new Courier(station.agenda, context.links(), view, roster, parts.me());
-    numbering = numbers ? new Sequencer(log, roster.size()) : null;
+    numbering = numbers ? new Sequencer(station.agenda, log, roster.size()) : null;
+    upward = new Upward(station.agenda);
     admission = context.admission();
     limit = admission.limit;
     window = new Window(context, parts, followers, backpressure);
@@ -144,9 +145,16 @@ final class Flow {
     window.measure(spanUs);
     appetite = Math.min(appetite, window.room());
     boolean yields = !numbering.hasMoreThanBulk() && (backpressure.isClaimed() || mayDelayAKey());
+    boolean drawsOnShare = yields && isOwedAShare(numbering);
+    if (yields) {
+      // Any appetite is enough for one entry.
+      appetite = drawsOnShare ? Math.min(1, window.room()) : 0;
+    } else {
+      numbering.priorities.onRoom();
+    }
     long before = log.carried();
     if ((!hurried && !window.isLocal() && rounds.holdsBack(numbering, spanUs))
-        || !numbering.poll(limit.weight(), limit.bulkWeight(), yields ? 0 : appetite)) {
+        || !numbering.poll(limit.weight(), limit.bulkWeight(), appetite)) {
       emptiedUs = station.nowUs();
       if (log.carried() > before) {
         rounds.onEnded();
@@ -164,9 +172,19 @@ final class Flow {
     }
     if (log.carried() > before) {
       window.onNumbered(log.carried() - before);
+      if (drawsOnShare) {
+        backpressure.onShareUsed((int) (log.carried() - before));
+      }
     }
     onLimit(limit.forSenders(numbering.waitingWeight()));
     return true;
+  }
+
+  private boolean isOwedAShare(Sequencer sequencer) {
+    return sequencer.priorities.highest() != null
+        && sequencer.priorities.isKeptOut()
+        && !mayDelayAKey()
+        && backpressure.hasShare();
   }
 
   private boolean mayDelayAKey() {

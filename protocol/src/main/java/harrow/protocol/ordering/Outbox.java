@@ -64,6 +64,8 @@ public final class Outbox {
   private static final String IN_VAIN =
       Obstacle.OVERLOAD.words + ", and this could not have gone out within hold_ms";
 
+  private static final String AWAITS_TURN = "sends that had gone out were waiting for their turn";
+
   /** A send, and the last time at which it may go out. */
   record Held(Send send, long untilUs) {
     long offeredUs() {
@@ -379,13 +381,18 @@ public final class Outbox {
     return lines.values().stream().mapToInt(line -> line.held.size()).sum();
   }
 
-  /** What is holding sends back, in words; empty if none is held. */
-  public String obstacle() {
+  /** The sends that are held here, and those that have long been held on the way to the root. */
+  public int waiting(@Nullable View open) {
+    return size() + (open == null ? 0 : open.pending().overdue());
+  }
+
+  /** What is holding those back, in words; empty if there are none. */
+  public String obstacle(@Nullable View open) {
     return lines.values().stream()
         .flatMap(line -> line.obstacles.stream())
         .sorted()
         .map(obstacle -> obstacle.words)
         .findFirst()
-        .orElse("");
+        .orElse(waiting(open) > 0 ? AWAITS_TURN : "");
   }
 }

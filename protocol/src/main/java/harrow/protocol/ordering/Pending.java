@@ -125,6 +125,16 @@ public final class Pending {
     return lane(priority).weight;
   }
 
+  /** How many sends have been waiting for their numbers for longer than a full queue explains. */
+  public int overdue() {
+    return (int)
+        lanes.values().stream()
+            .flatMap(lane -> lane.unordered.stream())
+            .filter(each -> each.held != null)
+            .filter(each -> station.nowUs() - each.sentUs > Promised.DEEPEST_QUEUE_US)
+            .count();
+  }
+
   /** Whether the group is behind with our messages of that priority. */
   boolean isLate(Priority priority) {
     return admission.isLate(priority, lane(priority).sinceUs());

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import harrow.protocol.api.Payload;
 import harrow.protocol.api.Priority;
 import harrow.protocol.frame.Entry;
+import harrow.protocol.station.Agenda;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -14,8 +15,8 @@ import java.util.Map;
 /**
  * Numbers a view's messages, as far as the {@link Limit} allows (O2, O8).
  *
- * <p>Messages that wait here are numbered by priority, and each lane's by their counters. The lanes
- * of one priority take turns.
+ * <p>Messages that wait here are numbered by {@link PriorityTurns priority}, and each lane's by
+ * their counters. The lanes of one priority take turns.
  */
 final class Sequencer {
   private static final int MAX_BACKLOG_WEIGHT = 4 << 20;
@@ -33,6 +34,8 @@ final class Sequencer {
 
   private record Id(int lane, long counter) {}
 
+  final PriorityTurns priorities;
+
   private final Log log;
 
   /** For each lane: its last counter with none missing before it, and its last one numbered. */
@@ -46,13 +49,15 @@ final class Sequencer {
 
   private final Map<Priority, Integer> weights = new EnumMap<>(Priority.class);
   private long fittedUpTo;
-  private int streak;
 
-  /** What the lane at the front has been given in its turn so far. */
-  private int turnWeight;
+  /** For each priority: the pieces and the weight of the present turn of the lane at its front. */
+  private final int[] streak = new int[Priority.values().length];
 
-  Sequencer(Log log, int members) {
+  private final int[] turnWeight = new int[Priority.values().length];
+
+  Sequencer(Agenda agenda, Log log, int members) {
     this.log = log;
+    priorities = new PriorityTurns(agenda, this::readyWeight);
     lastInLine = new long[members * Entry.LANES_EACH];
     lastNumbered = new long[members * Entry.LANES_EACH];
   }
@@ -104,37 +109,51 @@ final class Sequencer {
    */
   boolean poll(long limit, long bulkLimit, long appetite) {
     long before = log.carried();
-    for (ArrayDeque<Integer> lanes : turns.values()) {
-      long most = lanes == turns.get(Priority.BULK) ? bulkLimit : limit;
-      while (!lanes.isEmpty()) {
-        boolean fits =
-            log.carried() - before < appetite
-                && log.carried() - log.acknowledgedWeight() < most
-                && log.weight() < MAX_BACKLOG_WEIGHT;
-        if (!fits && !(lanes == turns.get(Priority.URGENT) && mayOverdraw())) {
-          return true;
-        }
-        int lane = lanes.remove();
-        Entry next = requireNonNull(waiting.remove(new Id(lane, ++lastNumbered[lane])));
-        weights.merge(next.priority(), -next.weight(), Integer::sum);
-        log.append(next);
-        fittedUpTo = fits ? log.carried() : fittedUpTo;
-        boolean more = lastNumbered[lane] < lastInLine[lane];
-        streak = Envelopes.seemsUnfinished(next) ? (streak + 1) % MOST_PIECES : 0;
-        turnWeight += next.weight();
-        if (more && (streak > 0 || turnWeight < Log.BATCH_WEIGHT)) {
-          // Every member must keep the beginnings of messages, so there should be few at a time.
-          // And a turn is a batch, or a busy sender would get no more than each sender of a flood.
-          lanes.addFirst(lane);
-        } else {
-          turnWeight = 0;
-          if (more) {
-            lanes.addLast(lane);
-          }
-        }
+    while (priorities.highest() instanceof Priority highest) {
+      Priority owed = priorities.owed();
+      long most = highest == Priority.BULK && owed == null ? bulkLimit : limit;
+      boolean fits =
+          log.carried() - before < appetite
+              && log.carried() - log.acknowledgedWeight() < most
+              && log.weight() < MAX_BACKLOG_WEIGHT;
+      if (!fits && !(highest == Priority.URGENT && mayOverdraw())) {
+        return true;
       }
+      Priority served = owed == null ? highest : owed;
+      priorities.onServed(served, numberNext(served), owed != null);
+      fittedUpTo = fits ? log.carried() : fittedUpTo;
     }
     return false;
+  }
+
+  /** Numbers one entry of that priority, and returns its weight. */
+  private int numberNext(Priority priority) {
+    ArrayDeque<Integer> lanes = requireNonNull(turns.get(priority));
+    int lane = lanes.remove();
+    Entry next = requireNonNull(waiting.remove(new Id(lane, ++lastNumbered[lane])));
+    weights.merge(priority, -next.weight(), Integer::sum);
+    log.append(next);
+    boolean more = lastNumbered[lane] < lastInLine[lane];
+    int rank = priority.ordinal();
+    streak[rank] = Envelopes.seemsUnfinished(next) ? (streak[rank] + 1) % MOST_PIECES : 0;
+    turnWeight[rank] += next.weight();
+    if (more && (streak[rank] > 0 || turnWeight[rank] < Log.BATCH_WEIGHT)) {
+      // Every member must keep the beginnings of messages, so there should be few at a time.
+      // And a turn is a batch, or a busy sender would get no more than each sender of a flood.
+      lanes.addFirst(lane);
+    } else {
+      turnWeight[rank] = 0;
+      if (more) {
+        lanes.addLast(lane);
+      }
+    }
+    return next.weight();
+  }
+
+  private int readyWeight(Priority priority) {
+    return turns.get(priority) instanceof ArrayDeque<Integer> lanes && !lanes.isEmpty()
+        ? weights.getOrDefault(priority, 0)
+        : 0;
   }
 
   /** A few urgent messages need not wait for the others to make room. */

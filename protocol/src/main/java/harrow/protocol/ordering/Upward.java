@@ -1,10 +1,14 @@
 package harrow.protocol.ordering;
 
+import static java.util.Objects.requireNonNull;
+
 import harrow.protocol.api.Priority;
 import harrow.protocol.frame.Entry;
 import harrow.protocol.frame.StreamFrame;
 import harrow.protocol.frame.StreamFrame.Submit;
+import harrow.protocol.link.Background;
 import harrow.protocol.link.Link;
+import harrow.protocol.station.Agenda;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +17,14 @@ import org.jspecify.annotations.Nullable;
 /** Messages on their way through this member to the sequencer. Senders repeat what is dropped. */
 final class Upward {
   private final Map<Priority, Backlog> queues = new EnumMap<>(Priority.class);
+  private final PriorityTurns priorities;
   private int weight;
+
+  Upward(Agenda agenda) {
+    priorities =
+        new PriorityTurns(
+            agenda, priority -> queues.get(priority) instanceof Backlog queue ? queue.weight() : 0);
+  }
 
   /** Overflow is dropped. A burst by many senders can cause it. */
   void add(Entry entry) {
@@ -27,25 +38,34 @@ final class Upward {
     return weight;
   }
 
-  /** Sends what the link has room for, the highest priority first. Returns whether more waits. */
+  /** Sends what the link has room for, by priority. Returns whether more waits. */
   boolean send(long view, @Nullable Link parent, boolean hurried) {
     if (weight == 0 || parent == null) {
       clear();
       return false;
     }
-    queues.forEach((priority, queue) -> {
-      while (!queue.isEmpty() && hasRoom(parent, priority, hurried)) {
-        List<Entry> batch = queue.takeBatch();
-        weight -= Entry.weightOf(batch);
-        new Submit(view, batch).sendTo(parent);
-        if (hurried) {
-          parent.hurry();
+    while (priorities.highest() instanceof Priority highest) {
+      Priority owed = priorities.owed();
+      Priority terms = highest == Priority.BULK && owed != null ? Priority.NORMAL : highest;
+      if (hasRoom(parent, terms, hurried)) {
+        priorities.onRoom();
+      } else if (!(priorities.isKeptOut() && parent.hasRoomFor(Background.SENDS))) {
+        if (highest != Priority.BULK) {
+          parent.claimRoom();
         }
+        break;
       }
-      if (!queue.isEmpty() && priority != Priority.BULK) {
-        parent.claimRoom();
+      Priority served = owed == null ? highest : owed;
+      List<Entry> batch = requireNonNull(queues.get(served)).takeBatch();
+      int taken = Entry.weightOf(batch);
+      weight -= taken;
+      priorities.onServed(served, taken, owed != null);
+      new Submit(view, batch).sendTo(parent);
+      parent.onSent(Background.SENDS, taken);
+      if (hurried) {
+        parent.hurry();
       }
-    });
+    }
     return weight > 0;
   }
 
@@ -78,6 +98,7 @@ final class Upward {
     if (weight > 0) {
       queues.clear();
       weight = 0;
+      priorities.onRoom();
     }
   }
 }

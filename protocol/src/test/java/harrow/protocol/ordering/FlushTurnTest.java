@@ -17,7 +17,7 @@ class FlushTurnTest {
   private static final byte[] SEALED = new byte[Log.BATCH_WEIGHT];
 
   private final Family family = new Family();
-  private final Upward ended = new Upward();
+  private final Upward ended = new Upward(family.child.station.agenda);
 
   @Test
   void whatHasADeadlineGetsItsTurnsAndNoMore() {

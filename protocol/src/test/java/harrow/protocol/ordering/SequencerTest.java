@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harrow.crypto.Aead;
 import harrow.protocol.api.Priority;
 import harrow.protocol.frame.Entry;
+import harrow.protocol.station.Agenda;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -13,7 +14,7 @@ class SequencerTest {
   private static final byte[] SEALED = new byte[952];
 
   private final Log log = new Log(0);
-  private final Sequencer sequencer = new Sequencer(log, 3);
+  private final Sequencer sequencer = new Sequencer(new Agenda(0), log, 3);
 
   @Test
   void equalSendersGetEqualSharesWhoeverCameFirst() {

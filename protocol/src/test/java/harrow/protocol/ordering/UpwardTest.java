@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harrow.protocol.frame.Entry;
 import harrow.protocol.frame.StreamFrame;
 import harrow.protocol.frame.StreamFrame.Submit;
+import harrow.protocol.station.Agenda;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -24,7 +25,7 @@ class UpwardTest {
   private static final byte[] SEALED = new byte[1000];
 
   private final Family family = new Family();
-  private final Upward upward = new Upward();
+  private final Upward upward = new Upward(family.child.station.agenda);
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -116,7 +117,7 @@ class UpwardTest {
     family.network.run(5 * SECOND);
     assertThat(upward.weight()).isZero();
     Log log = new Log(0);
-    Sequencer sequencer = new Sequencer(log, 2);
+    Sequencer sequencer = new Sequencer(new Agenda(0), log, 2);
     heard().stream()
         .filter(entry -> entry.sender() == MOVER)
         .forEach(entry -> sequencer.submit(entry));
