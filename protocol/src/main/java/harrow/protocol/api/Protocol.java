@@ -9,7 +9,7 @@ import java.util.List;
  */
 public interface Protocol {
   /** Raise it with any change to what nodes say to each other (S15). */
-  byte WIRE_VERSION = 8;
+  byte WIRE_VERSION = 9;
 
   /** No datagram is longer: it fits a 1,500-byte MTU under IPv6. */
   int MAX_DATAGRAM_BYTES = 1452;
