@@ -14,11 +14,14 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** S15: nodes that share a wire version meet, and others are named as such, whichever end dials. */
 class VersionTest {
   private static final int PAYLOAD = INITIATION_NOISE + Noise.INITIATION_OVERHEAD_BYTES;
-  private static final byte LATER = Packets.VERSION + 1;
+  private static final byte OURS = Packets.VERSION;
+  private static final byte LATER = OURS + 1;
 
   private final Devices devices = new Devices(1);
   private final Device ann = devices.enrol("ann");
@@ -41,22 +44,26 @@ class VersionTest {
     byte[] refusal = bob.hear(0, ann, initiation(6, annsHello(6, 6))).take();
 
     assertThat(bob.refusals).containsExactly(Reach.OTHER_VERSION);
-    assertThat(refusal).endsWith(Packets.REASON_OTHER_VERSION, 8);
-    assertThat(Packets.readInt(ann.dial(0, bob), PAYLOAD + Short.BYTES)).isEqualTo(8);
+    assertThat(refusal).endsWith(Packets.REASON_OTHER_VERSION, OURS);
+    assertThat(Packets.readInt(ann.dial(0, bob), PAYLOAD + Short.BYTES)).isEqualTo(OURS);
   }
 
-  @Test
-  void versionSevenIsRefused() {
+  @ParameterizedTest
+  @ValueSource(ints = {7, 8})
+  void soAreTheVersionsSince(int version) {
     byte[] dial =
-        annsNoise().initiate(Arrays.copyOf(annsHello(7, 7), 400), Entropy.seeded(9)).message();
+        annsNoise()
+            .initiate(Arrays.copyOf(annsHello(version, version), 400), Entropy.seeded(9))
+            .message();
 
-    assertThat(bob.hear(0, ann, packetOf(dial)).take()).endsWith(Packets.REASON_OTHER_VERSION, 8);
+    assertThat(bob.hear(0, ann, packetOf(dial)).take())
+        .endsWith(Packets.REASON_OTHER_VERSION, OURS);
     assertThat(bob.refusals).containsExactly(Reach.OTHER_VERSION);
   }
 
   @Test
   void aRangeWithoutOursIsRefused() {
-    bob.hear(0, ann, initiation(8, annsHello(9, 10)));
+    bob.hear(0, ann, initiation(OURS, annsHello(LATER, LATER + 1)));
 
     assertThat(bob.refusals).containsExactly(Reach.OTHER_VERSION);
   }
@@ -68,7 +75,7 @@ class VersionTest {
     byte[] response = bob.hear(0, ann, packetOf(later.message())).take();
 
     assertThat(complete(later, response).flatMap(Hello::parse).map(Hello::versions))
-        .contains(new Versions(8, 8));
+        .contains(new Versions(OURS, OURS));
   }
 
   @Test
@@ -97,9 +104,9 @@ class VersionTest {
   void aRangeThatIsNarrowedOnTheWayFailsTheHandshake() {
     Noise.Initiator later = annsNoise().initiate(laterHello(), Entropy.seeded(9));
     byte[] message = later.message();
-    int newestAt = Noise.INITIATION_OVERHEAD_BYTES + annsHello(8, 9).length - 1;
-    assertThat(message[newestAt]).isEqualTo((byte) 9);
-    message[newestAt] = 8;
+    int newestAt = Noise.INITIATION_OVERHEAD_BYTES + annsHello(OURS, LATER).length - 1;
+    assertThat(message[newestAt]).isEqualTo(LATER);
+    message[newestAt] = OURS;
     byte[] packet = packetOf(message);
 
     byte[] response = bob.hear(0, ann, packet).take();
@@ -111,9 +118,12 @@ class VersionTest {
   @Test
   void theRangeIsFoundBehindAnUnknownExtension() {
     byte[] hello =
-        new Writer(0).raw(annsHello(8, 8)).raw(new byte[] {99, 2, 0, 1, 1, 1, 9}).toBytes();
+        new Writer(0)
+            .raw(annsHello(OURS, OURS))
+            .raw(new byte[] {99, 2, 0, 1, 1, 1, LATER})
+            .toBytes();
 
-    assertThat(Hello.parse(hello).map(Hello::versions)).contains(new Versions(8, 9));
+    assertThat(Hello.parse(hello).map(Hello::versions)).contains(new Versions(OURS, LATER));
     assertThat(Hello.parse(Arrays.copyOf(hello, hello.length - 1))).isEmpty();
   }
 
@@ -166,10 +176,10 @@ class VersionTest {
         .encode(0);
   }
 
-  /** It speaks versions 8 and 9, and has an extension that this build does not know. */
+  /** It speaks ours and the next, and has an extension that this build does not know. */
   private byte[] laterHello() {
     return Arrays.copyOf(
-        new Writer(0).raw(annsHello(8, 9)).raw(new byte[] {99, 2, 1, 1}).toBytes(), 300);
+        new Writer(0).raw(annsHello(OURS, LATER)).raw(new byte[] {99, 2, 1, 1}).toBytes(), 300);
   }
 
   private Noise annsNoise() {
