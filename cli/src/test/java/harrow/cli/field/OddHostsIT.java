@@ -70,6 +70,25 @@ class OddHostsIT {
   }
 
   @Test
+  void oneWithoutANameKeepsItsStateInItsHomeAndAbandonsNoStore() {
+    ana.run("mount -t tmpfs tmp /var/tmp");
+    String check =
+        "unshare --map-user=54321 --map-group=54321 env -u XDG_STATE_HOME " + NODE + "--check";
+    String atHome = ".local/state/harrow/ana";
+    String beside = "keys/ana/node-state";
+    assertThat(ana.run(check).out()).contains(atHome);
+
+    ana.run("mkdir -p " + atHome);
+    Job node = ana.start(NODE + "--state " + beside).shows("ready");
+    ana.run("harrow pub ops --keep 1h --min-members 1 go");
+    node.kill();
+    assertThat(ana.run(check).out()).contains(beside);
+
+    ana.run("cp -a %s/store %s".formatted(beside, atHome));
+    assertThat(ana.start(check).complaint()).contains(atHome, beside, "--state");
+  }
+
+  @Test
   void netcheckNamesThisMachinesFirewallEitherWay() {
     Job node = ana.start(NODE).shows("ready");
     ana.drop("udp dport 7400");

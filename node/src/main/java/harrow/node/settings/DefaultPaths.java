@@ -1,5 +1,6 @@
 package harrow.node.settings;
 
+import harrow.node.store.StoreDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -32,8 +33,8 @@ public final class DefaultPaths {
   }
 
   /**
-   * The first place that has this node's state already, or else that can be made: in the home,
-   * beside the credentials, or in /var/tmp. A container's account often has no home.
+   * The place that has this node's store, or else its state, or else the first that can be made: in
+   * the home, beside the credentials, or in /var/tmp. A container's account often has no home.
    */
   static Path state(String node, Path credentials, Consumer<String> warn) throws IOException {
     Path usual = stateHome().resolve("harrow", node);
@@ -42,13 +43,24 @@ public final class DefaultPaths {
     }
     Path shared = directoryIn("/var/tmp").resolve(node);
     List<Path> places = List.of(usual, credentials.resolve("node-state"), shared);
-    List<Path> used = places.stream().filter(Files::isDirectory).toList();
+    // A native node of an account whose home is / may have put its state there.
+    Stream<Path> inRoot =
+        Stream.of(Path.of("/.local/state/harrow", node)).filter(Files::isWritable);
+    List<Path> used =
+        Stream.concat(places.stream(), inRoot).distinct().filter(Files::isDirectory).toList();
+    List<Path> stored = used.stream().filter(StoreDirectory::isIn).toList();
+    if (stored.size() > 1) {
+      throw new IOException(
+          "both %s and %s hold a store of %s's. Choose one with --state, or move the other away. To pass on what that one holds, first run a node on it until it has met a member"
+              .formatted(stored.get(0), stored.get(1), node));
+    }
     // Without any home, Java calls it "?", which would lead elsewhere from each directory.
-    Stream<Path> makeable =
+    List<Path> makeable =
         places.stream()
             .filter(place -> !place.equals(usual) || place.isAbsolute())
-            .filter(place -> Files.isWritable(nearestExisting(place)));
-    Path chosen = Stream.concat(used.stream(), makeable).findFirst().orElse(usual);
+            .filter(place -> Files.isWritable(nearestExisting(place)))
+            .toList();
+    Path chosen = Stream.of(stored, used, makeable).flatMap(List::stream).findFirst().orElse(usual);
     if (chosen.equals(shared)) {
       makePrivate(shared.resolveSibling(""), "--state");
     }
@@ -56,11 +68,10 @@ public final class DefaultPaths {
       warn.accept(
           "the state is in %s for want of a home directory; if that may be emptied or copied, give --state"
               .formatted(chosen));
-    } else if (used.size() > 1) {
-      warn.accept(
-          "%s has the state of a run without a home directory, and is not used"
-              .formatted(used.get(1)));
     }
+    used.stream()
+        .filter(place -> !place.equals(chosen))
+        .forEach(place -> warn.accept(place + " has the state of another run, and is not used"));
     return chosen;
   }
 
@@ -76,8 +87,16 @@ public final class DefaultPaths {
 
   /** Where this user's programs keep their state. */
   public static Path stateHome() {
-    return variable("XDG_STATE_HOME")
-        .orElse(Path.of(System.getProperty("user.home"), ".local", "state"));
+    return variable("XDG_STATE_HOME").orElse(home().resolve(".local", "state"));
+  }
+
+  /**
+   * A JVM takes $HOME for an account whose home is unknown or is /. The native program does not,
+   * and leaves "?" or "/".
+   */
+  private static Path home() {
+    String account = System.getProperty("user.home");
+    return variable("HOME").filter(_ -> account.length() < 2).orElse(Path.of(account));
   }
 
   /** Beside the device's key, and in the place that systemd has made. A writable one is first. */

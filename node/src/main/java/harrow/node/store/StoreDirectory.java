@@ -28,6 +28,11 @@ public final class StoreDirectory {
     return state.resolve("store");
   }
 
+  /** Whether that state directory holds any store. */
+  public static boolean isIn(Path state) {
+    return storesIn(in(state)).findAny().isPresent();
+  }
+
   /**
    * Throws if the state directory has a store that the node would not use, unless it is to abandon
    * that. The caller must hold the directory's lock.
