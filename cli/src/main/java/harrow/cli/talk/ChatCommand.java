@@ -62,18 +62,8 @@ public final class ChatCommand implements Callable<Integer> {
           })) {
         client.onAbsence(narrator.absences::note);
         client.store().listen(room::onValue);
-        client
-            .keeping()
-            .consume(
-                group,
-                "harrow chat",
-                (event, acknowledge) -> {
-                  room.onKept(event);
-                  if (screen.isSound()) {
-                    acknowledge.run();
-                  }
-                });
-        ExitHook.install(client, List.of(group));
+        client.keeping().consume(group, "harrow chat", room::onKept);
+        ExitHook.install(client, List.of(group), screen::finishAtSignal);
         Stay.begin(client.join(group));
         for (Status.Disk disk : stores(client, stay)) {
           if (keep.isZero() && disk.group().equals(group)) {
@@ -88,6 +78,7 @@ public final class ChatCommand implements Callable<Integer> {
           stay.during(() -> converse(client, screen, room));
         } finally {
           open.forEach(CompletableFuture::join);
+          screen.finish();
         }
       }
       // A person has seen what became of each line, but a script has only this.

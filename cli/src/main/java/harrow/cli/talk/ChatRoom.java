@@ -16,6 +16,7 @@ import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -70,12 +71,14 @@ final class ChatRoom {
     redraw();
   }
 
-  synchronized void onKept(KeptEvent event) {
-    switch (event) {
-      case KeptEvent.Live live -> heard(live.message());
-      case KeptEvent.Arrived arrived -> heard(arrived.message());
-      default -> KeptWords.warning(event).map(Ink.WARN::on).ifPresent(this::print);
-    }
+  synchronized void onKept(KeptEvent event, Runnable whenShown) {
+    Optional<String> line =
+        switch (event) {
+          case KeptEvent.Live live -> heard(live.message());
+          case KeptEvent.Arrived arrived -> heard(arrived.message());
+          default -> KeptWords.warning(event).map(Ink.WARN::on);
+        };
+    screen.printKept(line.map(ChatRoom::timed), whenShown);
   }
 
   synchronized void onValue(StoreEvent.Live live) {
@@ -126,11 +129,12 @@ final class ChatRoom {
     }
   }
 
-  private void heard(KeptMessage message) {
+  private Optional<String> heard(KeptMessage message) {
     String text = KeptWords.body(message);
-    if (!unechoed.remove(message.id()) && !isEcho(message.from(), text)) {
-      print(KeptWords.lateness(message) + Ink.BOLD.on(KeptWords.sender(message)) + " " + text);
-    }
+    return unechoed.remove(message.id()) || isEcho(message.from(), text)
+        ? Optional.empty()
+        : Optional.of(
+            KeptWords.lateness(message) + Ink.BOLD.on(KeptWords.sender(message)) + " " + text);
   }
 
   /** Other programs on this node send under its name too, and their messages are shown. */
@@ -147,7 +151,11 @@ final class ChatRoom {
   }
 
   private void print(String line) {
-    screen.print(Ink.FAINT.on(LocalTime.now(ZoneId.systemDefault()).format(CLOCK)) + " " + line);
+    screen.print(timed(line));
+  }
+
+  private static String timed(String line) {
+    return Ink.FAINT.on(LocalTime.now(ZoneId.systemDefault()).format(CLOCK)) + " " + line;
   }
 
   private void redraw() {

@@ -1,17 +1,15 @@
 package harrow.cli.talk;
 
+import harrow.cli.talk.Portions.Text;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives {@code sub}'s output to its reader in such portions that {@link Uptake} can tell what was
+ * Gives a command's output to its reader in such portions that {@link Uptake} can tell what was
  * taken. Each portion goes into an empty pipe, and the last line goes alone, so that a reader which
  * buffers has something to come back for. Plain output passes straight through while no kept
  * message is open.
@@ -31,28 +29,25 @@ final class Handover {
 
   private static final Duration FOR_EVER = Duration.ofNanos(Long.MAX_VALUE);
 
-  /** A kept message with its task, or else a burst of plain output. */
-  private record Text(byte[] bytes, @Nullable Runnable whenTaken) {}
-
   private final OutputPipe pipe = new OutputPipe();
   private final Uptake uptake = new Uptake();
   private final Runnable onFailure;
 
   /** It takes a pipeful, and then whoever gives more waits. */
-  private final Queue<Text> waiting = new ArrayDeque<>();
+  private final Portions waiting = new Portions();
 
-  private long waitingBytes;
   private @Nullable Thread writer;
   private boolean isWriting;
 
   /**
-   * For so long in all, a portion is one line, so that {@code head} reads no more than it takes.
+   * For so long in all, a portion has one kept line, so that {@code head} reads no more than it
+   * takes.
    */
   private long turnsNs = Duration.ofSeconds(1).toNanos();
 
   private long portionAtNs = System.nanoTime();
 
-  /** The most lines of the last portion that the reader was seen to read at once. */
+  /** The most kept lines of the last portion that the reader was seen to read at once. */
   private long gulp;
 
   /** Once a kept message has been left to the next run, so are all after it. */
@@ -82,13 +77,12 @@ final class Handover {
 
   /** Returns whether the text has been left to the writer's thread. */
   private synchronized boolean enqueue(Text text) {
-    if (text.whenTaken == null && isIdle()) {
+    if (!text.isKept() && isIdle()) {
       return false;
     }
-    await(() -> waitingBytes < Printer.FULL_BYTES, FOR_EVER);
-    if (text.whenTaken == null || !leavesKept) {
+    await(() -> waiting.bytes() < Printer.FULL_BYTES, FOR_EVER);
+    if (!text.isKept() || !leavesKept) {
       waiting.add(text);
-      waitingBytes += text.bytes.length;
     }
     if (writer == null) {
       writer = Thread.ofPlatform().daemon().name("harrow-output").start(this::serve);
@@ -128,15 +122,11 @@ final class Handover {
       leaveKept();
     }
     notifyAll();
-    if (waiting.isEmpty() || (awaitsReader && unreadBytes > 0)) {
+    boolean isRationed = awaitsReader && (!uptake.isSettled() || waiting.hasKept());
+    if (waiting.isEmpty() || (isRationed && unreadBytes > 0)) {
       return List.of();
     }
-    List<Text> portion = new ArrayList<>();
-    for (long lines = portionLines(); lines > 0 && !waiting.isEmpty(); ) {
-      portion.add(waiting.remove());
-      waitingBytes -= portion.getLast().bytes.length;
-      lines -= portion.getLast().bytes.length > 0 ? 1 : 0;
-    }
+    List<Text> portion = isRationed ? ration() : waiting.takeAll();
     portionAtNs = System.nanoTime();
     gulp = 0;
     isWriting = true;
@@ -147,27 +137,22 @@ final class Handover {
    * What is in the pipe at a signal may be handled and still come again, so it gets little more
    * than the reader takes at once. For one that polls, the portions soon grow.
    */
-  private long portionLines() {
-    if (!awaitsReader) {
-      return Long.MAX_VALUE;
-    }
-    if (turnsNs > 0 || signalled) {
-      return 1;
-    }
-    long allButOne = waiting.stream().filter(text -> text.bytes.length > 0).count() - 1;
-    return Math.max(1, Math.min(2 * gulp, allButOne));
+  private List<Text> ration() {
+    return turnsNs > 0 || signalled
+        ? waiting.takeUpToNextKept()
+        : waiting.takeWithKept(Math.max(1, 2 * gulp));
   }
 
   private void write(List<Text> portion) {
     ByteArrayOutputStream all = new ByteArrayOutputStream();
-    portion.forEach(text -> all.writeBytes(text.bytes));
+    portion.forEach(text -> all.writeBytes(text.bytes()));
     boolean isWritten = pipe.write(all.toByteArray());
     synchronized (this) {
       for (Text text : portion) {
-        if (text.whenTaken != null && isWritten) {
-          uptake.onWritten(text.bytes.length, text.whenTaken);
+        if (isWritten && text.whenTaken() instanceof Runnable task) {
+          uptake.onWritten(text.bytes().length, task);
         } else if (isWritten) {
-          uptake.onWritten(text.bytes.length);
+          uptake.onWritten(text.bytes().length);
         }
       }
       isWriting = false;
@@ -180,18 +165,19 @@ final class Handover {
 
   private void leaveKept() {
     leavesKept = true;
-    waiting.removeIf(text -> text.whenTaken != null);
-    waitingBytes = waiting.stream().mapToLong(text -> text.bytes.length).sum();
+    waiting.dropKept();
   }
 
-  /** Waits for the reader, and returns whether it has taken every kept message or has gone. */
-  synchronized boolean finish() {
+  /** Waits for the reader to take every kept message or to go, and says so if it never reads. */
+  synchronized void finish() {
     await(() -> isOver() || uptake.hasReadAny(), FIRST_READ);
     await(() -> isOver() || !uptake.hasReadAny(), FOR_EVER);
     boolean wasOver = isOver();
     awaitsReader = false;
     await(this::isWrittenOut, FOR_EVER);
-    return wasOver;
+    if (!wasOver) {
+      System.err.println("nothing has read the kept messages yet, so they will come again");
+    }
   }
 
   /** Gives the reader the plain output, and of the kept only what shows how far it has got. */

@@ -108,9 +108,7 @@ public final class SubCommand implements Callable<Integer> {
         try {
           NodeOption.await(done);
         } finally {
-          if (!handover.finish()) {
-            System.err.println("nothing has read the kept messages yet, so they will come again");
-          }
+          handover.finish();
         }
       }
     }

@@ -58,8 +58,11 @@ final class TerminalScreen implements ChatScreen {
   }
 
   @Override
-  public boolean isSound() {
-    return !terminal.writer().checkError();
+  public void printKept(Optional<String> line, Runnable whenShown) {
+    line.ifPresent(this::print);
+    if (!terminal.writer().checkError()) {
+      whenShown.run();
+    }
   }
 
   @Override

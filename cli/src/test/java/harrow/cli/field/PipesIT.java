@@ -11,7 +11,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Kept messages on their way through {@code sub} into a pipe. */
+/** Kept messages on their way through {@code sub} and {@code chat} into a pipe. */
 class PipesIT {
   private static Field field;
   private static Laptop ana;
@@ -20,7 +20,8 @@ class PipesIT {
   static void keepNine(@TempDir Path directory) {
     field = new Field(directory);
     ana = field.ana;
-    ana.run("harrow ca init ca && harrow ca issue ca --groups ops,maps,gauges --out keys ana");
+    ana.run(
+        "harrow ca init ca && harrow ca issue ca --groups ops,maps,gauges,levels,quiet --out keys ana");
     ana.startNode();
     ana.sees(1);
     ana.start("seq 9 | harrow pub ops --keep 1h").shows("line 9");
@@ -134,6 +135,47 @@ class PipesIT {
     ana.start("harrow sub gauges | while dd bs=64k count=1 status=none; do sleep 0.5; done")
         .shows("(?m)^500$")
         .kill();
+  }
+
+  /** Lines that come one by one are each a burst of their own, and there are 50 to a read. */
+  @Test
+  void norAreThePlainOnesThatFollowAKeptOne() {
+    Job reader =
+        ana.start("harrow sub levels | while dd bs=64k count=1 status=none; do sleep 1; done")
+            .shows("You are");
+    ana.start("seq 3 | harrow pub levels --keep 1h").shows("line 3");
+    ana.run(
+        "for n in $(seq 200); do echo l$n; sleep 0.02; done | harrow pub levels --min-members 1");
+
+    reader.shows("(?m)^l200$").kill();
+  }
+
+  @Test
+  void whatChatHasLeftInAPipeComesAgain() {
+    String untilRead = "{ grep -qm1 'ana: 1$'; touch read; sleep 2; }";
+    ana.run("until [ -e read ]; do sleep 0.1; done | harrow chat ops | " + untilRead);
+
+    Job again = ana.start("harrow chat ops").shows("(?m)ana: 9$");
+    assertThat(again.out()).contains("ana: 3\n").doesNotContain("ana: 1\n");
+    again.kill();
+  }
+
+  @Test
+  void aClosedOutputIsNoPlaceToPrint() {
+    String sub = "harrow sub ops --resume closed";
+    Job closed = ana.start(sub + " --count 9 >&-");
+
+    assertThat(closed.exit()).isOne();
+    assertThat(closed.err()).contains("cannot write the output");
+    assertThat(ana.run(sub + " --count 1 2>&-").out()).isEqualTo("1\n");
+    assertThat(firstOf(sub)).isEqualTo("2");
+  }
+
+  @Test
+  void norIsAClosedInputAnythingToSend() {
+    assertThat(ana.start("harrow pub quiet --keep 1h --min-members 1 <&-").exit()).isOne();
+
+    assertThat(ana.run("harrow log quiet --json").out()).doesNotContain("\"id\"");
   }
 
   @Test

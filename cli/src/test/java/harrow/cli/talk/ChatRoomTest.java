@@ -65,6 +65,12 @@ class ChatRoomTest implements ChatScreen {
   }
 
   @Override
+  public void printKept(Optional<String> line, Runnable whenShown) {
+    line.ifPresent(this::print);
+    whenShown.run();
+  }
+
+  @Override
   public Optional<String> read() {
     return Optional.empty();
   }

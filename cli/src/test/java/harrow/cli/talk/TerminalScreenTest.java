@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import org.jline.terminal.impl.DumbTerminal;
 import org.junit.jupiter.api.Test;
 
@@ -14,12 +17,12 @@ class TerminalScreenTest {
     OutputStream out = OutputStream.nullOutputStream();
     try (ChatScreen screen =
         new TerminalScreen(new DumbTerminal(InputStream.nullInputStream(), out))) {
-      screen.print("shown");
-      assertThat(screen.isSound()).isTrue();
+      List<String> shown = new ArrayList<>();
+      screen.printKept(Optional.of("shown"), () -> shown.add("shown"));
 
       out.close();
-      screen.print("lost");
-      assertThat(screen.isSound()).isFalse();
+      screen.printKept(Optional.of("lost"), () -> shown.add("lost"));
+      assertThat(shown).containsExactly("shown");
     }
   }
 }
