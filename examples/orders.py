@@ -34,5 +34,7 @@ if "once" not in next(events).get("supports", {}).get("send", ()):
     sys.exit("this node is too old")
 request(op="join", group=group, kept=False)
 for number, line in enumerate(sys.stdin, 1):
+    if not line.endswith("\n") and not sys.stdin.seekable():
+        sys.exit(f"line {number} has no newline, and may have been cut short")
     saved = keep(f"{batch}:{number}", line.removesuffix("\n"))
     print(saved["id"], "saved before" if saved.get("repeat") else "saved", flush=True)

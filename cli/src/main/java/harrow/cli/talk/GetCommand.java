@@ -15,10 +15,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import java.util.Optional;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -33,6 +33,8 @@ import picocli.CommandLine.Parameters;
     footerHeading = "%nExample:%n",
     footer = "  harrow get ops ana.5f0c1d2e3a4b6978.1 --out valley.pdf")
 public final class GetCommand implements Callable<Integer> {
+  private static final Duration LOOK = Duration.ofMillis(100);
+
   @Parameters(index = "0", paramLabel = "GROUP", description = "The group that it was sent to.")
   private String group = "";
 
@@ -91,42 +93,62 @@ public final class GetCommand implements Callable<Integer> {
     return 0;
   }
 
-  /** A node that has only just come into the group may have yet to hear of the message itself. */
+  /**
+   * A node that has only just come into the group may have yet to hear of the message, or be
+   * fetching it. It looks in the log, since a follower is told only in the author's order.
+   */
   private KeptMessage await(Client client) throws IOException, InterruptedException {
-    CompletableFuture<Optional<KeptMessage>> found = new CompletableFuture<>();
-    try (var _ =
-        client
-            .keeping()
-            .follow(
-                group,
-                "",
-                event -> {
-                  switch (event) {
-                    case KeptEvent.Arrived(KeptMessage message, String _)
-                        when message.id().equals(id) ->
-                        found.complete(Optional.of(message));
-                    case KeptEvent.UpToDate _ -> {
-                      var _ =
-                          found.completeOnTimeout(
-                              Optional.empty(),
-                              Math.min(waitS, Quorum.SEARCH.toSeconds()),
-                              TimeUnit.SECONDS);
-                    }
-                    case KeptEvent.Failed failed ->
-                        found.completeExceptionally(new IOException(failed.reason()));
-                    default -> {}
-                  }
-                })) {
-      return NodeOption.await(found)
-          .orElseThrow(() ->
-              new IOException(
-                  "this node holds no message "
-                      + id
-                      + " in "
-                      + group
-                      + ": see `harrow log "
-                      + group
-                      + "`"));
+    Duration patience = Duration.ofSeconds(waitS);
+    long held = -1;
+    for (long grewNs = System.nanoTime(); ; ) {
+      long beganNs = System.nanoTime();
+      Search search = new Search(id);
+      NodeOption.await(client.keeping().log(group, search::onMessage, search::onGap));
+      if (search.found instanceof KeptMessage message) {
+        return message;
+      }
+      grewNs = search.isPending && search.held > held ? System.nanoTime() : grewNs;
+      held = search.held;
+      Duration limit =
+          search.isPending ? patience : Collections.min(List.of(patience, Quorum.SEARCH));
+      if (System.nanoTime() - grewNs >= limit.toNanos()) {
+        throw new IOException(
+            "this node holds no message %s in %s%s: see `harrow log %2$s`"
+                .formatted(
+                    id,
+                    group,
+                    search.isPending ? " yet, and its author's have stopped coming" : ""));
+      }
+      // A long log is read for no more than half of the time.
+      Thread.sleep(LOOK.plusNanos(System.nanoTime() - beganNs));
+    }
+  }
+
+  /** One reading of the log. */
+  private static final class Search {
+    private final String id;
+    @Nullable KeptMessage found;
+
+    /** How many of its author's messages the node holds, and whether more are on their way. */
+    long held;
+
+    boolean isPending;
+
+    Search(String id) {
+      this.id = id;
+    }
+
+    void onMessage(KeptMessage message) {
+      found = message.id().equals(id) ? message : found;
+      held += isBy(message.from()) ? 1 : 0;
+    }
+
+    void onGap(KeptEvent.Expired gap) {
+      isPending |= gap.reason().equals("pending") && gap.authors().stream().anyMatch(this::isBy);
+    }
+
+    private boolean isBy(String author) {
+      return id.startsWith(author + ".");
     }
   }
 }

@@ -3,6 +3,8 @@ package harrow.cli.talk;
 import harrow.client.Payload;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -12,9 +14,25 @@ final class InputLines {
   private final byte[] buffer = new byte[Payload.MAX_BYTES + 1];
   private int start;
   private int end;
+  private boolean isFile;
+  private boolean lacksNewline;
 
   InputLines(InputStream in) {
     this.in = in;
+  }
+
+  static InputLines ofStandardInput() {
+    InputLines lines = new InputLines(System.in);
+    lines.isFile = Files.isRegularFile(Path.of("/proc/self/fd/0"));
+    return lines;
+  }
+
+  /**
+   * Whether the input ended within the last line. Editors save files so, but a pipe also ends so
+   * when its writer dies.
+   */
+  boolean mayBeCutShort() {
+    return lacksNewline && !isFile;
   }
 
   /**
@@ -30,6 +48,7 @@ final class InputLines {
         return take(length, 1);
       }
     } while (length < buffer.length && fill());
+    lacksNewline = length < buffer.length;
     return length == 0 ? null : take(length, 0);
   }
 

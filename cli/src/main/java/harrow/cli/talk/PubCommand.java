@@ -198,7 +198,7 @@ public final class PubCommand implements Callable<Integer> {
     file = path == null ? null : FileSend.of(path);
     quorum = new Quorum(needed);
     Path socket = node.socket();
-    if (words != null || file != null) {
+    if (!isStream()) {
       Watchdog.watch(socket, hold());
     }
     try (Client client = NodeOption.connect(socket, this::hear)) {
@@ -213,7 +213,7 @@ public final class PubCommand implements Callable<Integer> {
       try {
         stay.during(() -> sendAll(client));
       } finally {
-        if (words == null && file == null) {
+        if (isStream()) {
           // A stream outlasts any pause of the node, until its input has ended.
           Watchdog.watch(socket, hold());
         }
@@ -243,6 +243,11 @@ public final class PubCommand implements Callable<Integer> {
                   needed == 2 ? "nobody else in " + group : "fewer than " + needed + " members"));
     }
     return !allConfirmed ? 1 : keptForTooFew ? KEPT_FOR_TOO_FEW : 0;
+  }
+
+  /** Lines under a token wait for the node one by one, so their end would never be read. */
+  private boolean isStream() {
+    return words == null && file == null && once == null;
   }
 
   private static boolean isRefused(Client client) {
@@ -290,10 +295,15 @@ public final class PubCommand implements Callable<Integer> {
     } else if (whole) {
       send(client, System.in.readNBytes(Payload.MAX_BYTES + 1), 0);
     } else {
-      InputLines lines = new InputLines(System.in);
+      InputLines lines = InputLines.ofStandardInput();
       long number = 0;
       for (byte[] line = lines.next(); line != null && !stay.isOver(); line = lines.next()) {
-        send(client, line, ++number);
+        number++;
+        if (once != null && lines.mayBeCutShort()) {
+          throw new IOException(
+              label(number) + "not sent, since it has no newline and may have been cut short");
+        }
+        send(client, line, number);
       }
       if (number == 0) {
         System.err.println("harrow pub: the input was empty, so nothing was sent");
@@ -346,6 +356,10 @@ public final class PubCommand implements Callable<Integer> {
     var saved =
         key == null ? client.keeping().send(send, keep) : client.keeping().send(send, keep, key);
     var _ = Fate.ofKept(saved).thenAccept(fate -> report(line, fate));
+    // A later line that was saved without this one would come before it after the next run.
+    if (once != null && line > 0 && !saved.handle((_, failure) -> failure == null).join()) {
+      throw new IOException("stopped at line " + line + ", so that the lines keep their order");
+    }
   }
 
   private void sendFile(Client client, FileSend sent, Saved saved)

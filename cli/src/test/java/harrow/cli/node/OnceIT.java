@@ -19,6 +19,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sends under tokens on real nodes, by the examples and by the commands of docs/once.md. */
 @Timeout(240)
@@ -145,6 +147,42 @@ class OnceIT {
             lone -> assertThat(lone.output()).contains("kept before", "nobody else"));
     shell("harrow pub ops --keep 1h end");
     assertThat(textsAtBoUntil("end")).containsExactly("convoy 3: go", "hold", "hold", "", "end");
+  }
+
+  @Test
+  void noLineGoesAheadOfOneThatWasRefused() throws Exception {
+    shell("harrow pub ops --keep 1h --once day:2 taken");
+
+    Ended run = shell("printf 'one\\ntwo\\nthree\\n' | harrow pub ops --keep 1h --once day");
+
+    assertThat(run.status()).isOne();
+    assertThat(run.output()).contains("has been used for another payload");
+    shell("harrow pub ops --keep 1h end");
+    assertThat(textsAtBoUntil("end")).containsExactly("taken", "one", "end");
+  }
+
+  @Test
+  void aLineThatAPipeCutShortIsNoOrder() throws Exception {
+    Ended cut = shell("printf 'hold\\nadvance 1' | harrow pub ops --keep 1h --once day");
+    assertThat(cut.status()).isOne();
+    assertThat(cut.output()).contains("line 2", "no newline");
+
+    Files.writeString(directory.resolve("orders.txt"), "hold\nadvance 100");
+    assertThat(shell("harrow pub ops --keep 1h --once day < orders.txt").status()).isZero();
+    assertThat(textsAtBoUntil("advance 100")).containsExactly("hold", "advance 100");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norForTheExamples(boolean inJava) throws Exception {
+    Process program = start(inJava, 1);
+    try (var input = program.getOutputStream()) {
+      input.write("advance 1".getBytes(UTF_8));
+    }
+
+    assertThat(program.inputReader().readAllAsString()).contains("no newline");
+    shell("harrow pub ops --keep 1h end");
+    assertThat(textsAtBoUntil("end")).containsExactly("order 1", "end");
   }
 
   private Ended shell(String commands) throws Exception {

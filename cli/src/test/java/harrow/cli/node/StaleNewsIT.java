@@ -167,6 +167,35 @@ class StaleNewsIT {
     assertThat(ended.output()).contains("the node is not answering");
   }
 
+  /** A follower is not told of it while earlier ones of its author are being fetched. */
+  @Test
+  void getFindsAFileThatHasOvertakenItsAuthorsBacklog() throws Exception {
+    String file =
+        "'file':{'name':'a','bytes':1,'sha256':'2d711642b726b04401627ca9fbac32f5c8530fb1903cc4db02258717921a4881'}";
+    String end = "{'event':'log_end','group':'ops','ref':'k1','cursor':'c'}";
+    String logged =
+        "{'event':'logged','group':'ops','ref':'k1','id':'ben.f.1','from':'ben','text':'',%s}\n";
+    String part = "{'event':'downloaded','group':'ops','ref':'k2',%s,'data':'eA==','last':true}";
+    var answers =
+        Map.of(
+            "join",
+            view("", true),
+            "status",
+            STATUS,
+            "follow",
+            end,
+            "log",
+            logged.formatted(file) + end,
+            "download",
+            part.formatted(file));
+    Path out = directory.resolve("out");
+
+    Ended ended = run(answers::get, "harrow get ops ben.f.1 --wait 1 --out " + out);
+
+    assertThat(ended.status()).as(ended.output()).isZero();
+    assertThat(out).hasContent("x");
+  }
+
   private static String view(String missing, boolean complete) {
     return "{'event':'view','group':'ops','view':'v','me':'ana/1','members':['ana/1','ben/1'],'key_id':'0123456789abcdef','missing':[%s],'missing_complete':%s}"
         .formatted(missing, complete);
