@@ -33,6 +33,7 @@ final class Autosave {
       Map<String, String> cursors,
       long standing,
       long beganMs,
+      Runnable whenSaved,
       CompletableFuture<Optional<String>> failure) {}
 
   private final Broker broker;
@@ -104,6 +105,7 @@ final class Autosave {
       savedCursors = done.cursors;
       savedStanding = done.standing;
       filed.retainAll(saved.keySet());
+      done.whenSaved.run();
     }
     long nowMs = broker.nowMs();
     restUntilMs = nowMs + Math.max(LEAST_REST_MS, REST_FACTOR * (nowMs - done.beganMs));
@@ -131,12 +133,16 @@ final class Autosave {
         Optional.of(broker.standing())
             .filter(_ -> standing != savedStanding)
             .map(StandingValues::copy);
+    Runnable whenSaved = broker.cursors().afterSave();
     if (!changed.isEmpty() || !ended.isEmpty() || moved.isPresent() || topics.isPresent()) {
       filed.addAll(revisions.keySet());
       Moment now = now();
       var failure =
           CompletableFuture.supplyAsync(() -> write(changed, ended, moved, topics, now), disk);
-      batch = Optional.of(new Batch(revisions, cursors, standing, now.uptimeMs(), failure));
+      batch =
+          Optional.of(new Batch(revisions, cursors, standing, now.uptimeMs(), whenSaved, failure));
+    } else {
+      whenSaved.run();
     }
   }
 

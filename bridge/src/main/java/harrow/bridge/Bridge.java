@@ -95,7 +95,7 @@ public final class Bridge implements AutoCloseable {
             settings.keep(),
             event -> pass(() -> on(event)),
             event -> pass(() -> on(event)),
-            event -> pass(() -> on(event)),
+            (event, acknowledge) -> pass(() -> on(event, acknowledge)),
             event -> pass(() -> onFollowed(event)));
     NettyLog.sendTo(log);
 
@@ -314,8 +314,8 @@ public final class Bridge implements AutoCloseable {
     }
   }
 
-  private void on(KeptEvent event) {
-    broker.on(event);
+  private void on(KeptEvent event, Runnable acknowledge) {
+    broker.on(event, acknowledge);
   }
 
   private void onFollowed(KeptEvent event) {

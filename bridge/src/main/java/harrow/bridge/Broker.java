@@ -201,6 +201,11 @@ final class Broker {
     deliveries.on(event);
   }
 
+  void on(KeptEvent event, Runnable acknowledge) {
+    on(event);
+    cursors.acknowledge(event, acknowledge);
+  }
+
   void on(KeptEvent event) {
     switch (event) {
       case KeptEvent.Live live when cursors.isFirstLive(live.message()) ->
@@ -208,7 +213,7 @@ final class Broker {
       case KeptEvent.Live(Event.Message delivery, _) -> {
         var _ = lanes.of(delivery.group()).onMessage(delivery);
       }
-      case KeptEvent.Arrived late -> cursors.onUnacknowledged(late.message());
+      case KeptEvent.Arrived late -> cursors.onLate(late.message());
       case KeptEvent.Expired gap ->
           onGap(new Event.Gap(gap.group(), "", gap.reason(), gap.authors()));
       case KeptEvent.Failed failed ->

@@ -11,9 +11,9 @@ import java.util.Set;
 /**
  * For each group, the place up to which the sessions have been offered every kept message.
  *
- * <p>A node counts a message as told once it has left for the bridge, which may end before it has
- * saved its sessions. So a bridge that saves them also follows the node's disk, and saves its
- * cursors with them. Most messages then come both ways, and only the first copy is passed on.
+ * <p>A bridge {@linkplain Acknowledgements acknowledges} a message once it has saved its sessions,
+ * but another bridge of the node may do so sooner. So it also follows the node's disk, and saves
+ * its cursors with them. Most messages then come both ways, and only the first copy is passed on.
  */
 final class KeptCursors {
   private final Groups groups;
@@ -25,9 +25,7 @@ final class KeptCursors {
   /** A group has none while the follower skips what the node held before the bridge came. */
   private final Map<String, String> cursors = new HashMap<>();
 
-  /** The groups in which an earlier run's cursor says what is new, and not the node. */
-  private final Set<String> resumed = new HashSet<>();
-
+  private final Acknowledgements acknowledgements = new Acknowledgements();
   private boolean started;
 
   /** By group, a cursor before the bridge's own messages that their lane has yet to pass on. */
@@ -45,7 +43,6 @@ final class KeptCursors {
   void start(Map<String, String> saved) {
     started = true;
     cursors.putAll(saved);
-    resumed.addAll(saved.keySet());
   }
 
   void follow(String group) {
@@ -76,14 +73,29 @@ final class KeptCursors {
     }
   }
 
-  /** Takes a message that, for all the node knows, the bridge has not had. */
-  void onUnacknowledged(KeptMessage message) {
-    if (!resumed.contains(message.group())) {
-      onLate(message);
+  /** Takes the task that acknowledges an event, once the sessions have been offered that. */
+  void acknowledge(KeptEvent event, Runnable word) {
+    if (!started || sessions.all().stream().noneMatch(Session::isStored)) {
+      word.run();
+      return;
+    }
+    switch (event) {
+      case KeptEvent.Live(_, KeptMessage message) ->
+          acknowledgements.add(message.group(), message.id(), word);
+      case KeptEvent.Arrived(KeptMessage message, _) ->
+          acknowledgements.add(message.group(), message.id(), word);
+      case KeptEvent.Expired gap -> acknowledgements.add(gap.group(), "", word);
+      case KeptEvent.UpToDate _, KeptEvent.Failed _ -> word.run();
     }
   }
 
-  private void onLate(KeptMessage message) {
+  /** Returns what to run once the sessions have been saved as they are now. */
+  Runnable afterSave() {
+    return acknowledgements.afterSave((group, id) -> lanes.of(group).awaits(id));
+  }
+
+  /** The follower may have skipped one that was never acknowledged, so no cursor rules it out. */
+  void onLate(KeptMessage message) {
     String group = message.group();
     if (!lanes.of(group).awaits(message.id())) {
       if (isFirst(message.id())) {

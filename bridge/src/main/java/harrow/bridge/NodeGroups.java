@@ -2,6 +2,7 @@ package harrow.bridge;
 
 import static harrow.client.HarrowException.PASSING;
 
+import harrow.client.Absence;
 import harrow.client.Client;
 import harrow.client.Event;
 import harrow.client.HarrowException;
@@ -18,11 +19,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -35,8 +39,13 @@ final class NodeGroups implements Groups {
   private final Consumer<Event> listener;
   private final Executor loop;
   private final Optional<Duration> keep;
-  private final Consumer<KeptEvent> keptListener;
+  private final BiConsumer<KeptEvent, Runnable> keptListener;
   private final Consumer<KeptEvent> follower;
+
+  /** By group, who is missing from the node's latest view, and how many are in it. */
+  private final Map<String, Absence> absences = new ConcurrentHashMap<>();
+
+  private final Map<String, Integer> sizes = new ConcurrentHashMap<>();
 
   /** Only the library's thread uses it. */
   private final Set<String> watched = new HashSet<>();
@@ -47,13 +56,14 @@ final class NodeGroups implements Groups {
       Optional<Duration> keep,
       Consumer<Event> listener,
       Consumer<StoreEvent> watcher,
-      Consumer<KeptEvent> keptListener,
+      BiConsumer<KeptEvent, Runnable> keptListener,
       Consumer<KeptEvent> follower) {
     this.keep = keep;
     this.keptListener = keptListener;
     this.follower = follower;
     this.loop = loop;
-    this.listener = listener.andThen(event -> watchOnFirstView(event, watcher));
+    Consumer<Event> counting = this::count;
+    this.listener = counting.andThen(listener).andThen(event -> watchOnFirstView(event, watcher));
   }
 
   void connect(Path socket) throws IOException {
@@ -61,7 +71,22 @@ final class NodeGroups implements Groups {
     CompletableFuture<Boolean> ready = new CompletableFuture<>();
     Consumer<Event> whenReady = _ -> ready.join();
     connected = Optional.of(Client.connect(socket, whenReady.andThen(listener), Uptime::nowMs));
+    client().onAbsence(absence -> absences.put(absence.group(), absence));
     ready.complete(true);
+  }
+
+  private void count(Event event) {
+    if (event instanceof Event.View view) {
+      sizes.put(view.group(), view.members().size());
+    }
+  }
+
+  /** A message is kept only for the devices that its node knows of when it is saved. */
+  private boolean wouldKeepForNobody(String group) {
+    return client().expectsOthers()
+        && sizes.getOrDefault(group, 0) == 1
+        && absences.get(group) instanceof Absence absence
+        && absence.missing().isEmpty();
   }
 
   /** For what is only asked in a view. */
@@ -86,7 +111,7 @@ final class NodeGroups implements Groups {
   }
 
   private CompletableFuture<?> join(Client client, String group) {
-    client.keeping().listen(group, "harrow mqtt", keptListener);
+    client.keeping().consume(group, "harrow mqtt", keptListener);
     return client
         .join(group)
         .whenComplete((_, failure) -> {
@@ -124,6 +149,12 @@ final class NodeGroups implements Groups {
 
   @Override
   public CompletableFuture<Outcome> keep(Send send, Duration time, Consumer<String> saved) {
+    if (wouldKeepForNobody(send.group())) {
+      String reason =
+          "the node knows of no other member of %s yet, so --keep would keep it for nobody";
+      return CompletableFuture.supplyAsync(
+          () -> new Outcome.Refused(reason.formatted(send.group())), loop);
+    }
     return client()
         .keeping()
         .trySend(send.view().map(send::liveOnlyInView).orElse(send), time)

@@ -411,16 +411,34 @@ class AutosaveTest {
         .isEqualTo(ACCEPTED + "3206000167000131" + "3206000167000232" + "3206000167000333");
   }
 
-  /** As when the node has lost the bridge's last acknowledgements. */
+  /** The follower is still skipping what the node held, so there is no cursor to save. */
   @Test
-  void whatCameBeforeTheSavedCursorIsNotPassedOnAgain() throws IOException {
+  void aKeptMessageIsAcknowledgedOnlyOnceItsSessionsAreSaved() throws IOException {
+    List<String> acknowledged = new ArrayList<>();
     rig.say(STORED + "8206 0001 000167 01" + "e000");
+    stop();
+    Path obstacle = Files.createDirectory(state.resolve("mqtt-sessions/draft"));
+
+    rig.broker.on(new KeptEvent.Arrived(kept("1", true), "1"), () -> acknowledged.add("1"));
+    stop();
+    assertThat(acknowledged).isEmpty();
+
+    Files.delete(obstacle);
+    stop();
+    assertThat(acknowledged).containsExactly("1");
+  }
+
+  /** The follower had skipped it, and the bridge was killed just as the node told of it. */
+  @Test
+  void whatWasNeverAcknowledgedIsPassedOnThoughTheSavedCursorIsBeyondIt() throws IOException {
+    rig.say(STORED + "8206 0001 000167 01" + "e000");
+    fromDisk("1");
     rig.broker.cursors().on(new KeptEvent.UpToDate("g", "1"));
     stop();
 
     start();
     rig.broker.on(new KeptEvent.Arrived(kept("1", true), "1"));
-    assertThat(rig.say(STORED)).isEqualTo(ACCEPTED);
+    assertThat(rig.say(STORED)).isEqualTo(ACCEPTED + "3206000167000131");
   }
 
   @Test

@@ -113,6 +113,15 @@ public final class Client implements AutoCloseable {
   }
 
   /**
+   * Returns whether the node has been given a peer, or has met a member in an earlier run. If such
+   * a node is alone in a group and misses nobody, it may be new or emptied, and what it keeps then
+   * reaches none of the members that it has yet to learn of.
+   */
+  public boolean expectsOthers() {
+    return session.expectsOthers();
+  }
+
+  /**
    * Has the listener's thread run a task whenever it has handled all that it has read, before it
    * waits for more. It is the place to flush what the listener and the outcomes have buffered.
    */

@@ -43,6 +43,7 @@ final class Connection implements AutoCloseable {
   private volatile boolean mustFlush;
   private Runnable afterBatch = () -> {};
   private String node = "";
+  private boolean expectsOthers;
   private JsonNode supports = MissingNode.getInstance();
   private long originMs;
 
@@ -116,6 +117,7 @@ final class Connection implements AutoCloseable {
       throw new IOException("expected a hello of protocol 1, but got " + hello);
     }
     node = Wire.text(hello, "node");
+    expectsOthers = hello.path("expects_others").asBoolean();
     supports = hello.path("supports");
     // If the client's clock is the machine's uptime, it does not matter how late the hello is read.
     long startedMs = hello.path("started_ms").asLong();
@@ -133,6 +135,10 @@ final class Connection implements AutoCloseable {
 
   boolean supports(String op, String field) {
     return Wire.texts(supports, op).contains(field);
+  }
+
+  boolean expectsOthers() {
+    return expectsOthers;
   }
 
   String node() {

@@ -140,7 +140,7 @@ final class KeptConsumer {
           default -> true;
         };
     if (isNews) {
-      listener.accept(event, () -> acknowledge(event));
+      listener.accept(event, acknowledgement(event));
     }
   }
 
@@ -159,21 +159,26 @@ final class KeptConsumer {
     return true;
   }
 
-  private void acknowledge(KeptEvent event) {
-    switch (event) {
-      case KeptEvent.Live live -> acknowledge(live.message(), live.message().proved());
-      case KeptEvent.Arrived arrived -> acknowledge(arrived.message(), true);
-      case KeptEvent.Expired gap -> send("cursor", gap.cursor());
-      case KeptEvent.UpToDate _, KeptEvent.Failed _ -> {}
-    }
+  /** A program may hold many of these, so none holds its message's payload. */
+  private Runnable acknowledgement(KeptEvent event) {
+    return switch (event) {
+      case KeptEvent.Live live -> acknowledgement(live.message().id(), live.message().proved());
+      case KeptEvent.Arrived arrived -> acknowledgement(arrived.message().id(), true);
+      case KeptEvent.Expired gap -> () -> send("cursor", gap.cursor());
+      case KeptEvent.UpToDate _, KeptEvent.Failed _ -> () -> {};
+    };
   }
 
-  private synchronized void acknowledge(KeptMessage message, boolean sure) {
+  private Runnable acknowledgement(String id, boolean sure) {
+    return () -> acknowledge(id, sure);
+  }
+
+  private synchronized void acknowledge(String id, boolean sure) {
     if (sure) {
-      acknowledged.add(message.id());
-      deliver(message.id());
+      acknowledged.add(id);
+      deliver(id);
     } else {
-      send("id", message.id());
+      send("id", id);
     }
   }
 

@@ -73,6 +73,10 @@ final class Session {
     memberships = new Memberships(this, wanted, store);
   }
 
+  boolean expectsOthers() {
+    return connection.expectsOthers();
+  }
+
   String node() {
     return connection.node();
   }
