@@ -63,13 +63,19 @@ public final class Node {
   public static void run(Settings settings, Source source, boolean abandonsStore, Log log)
       throws IOException {
     try (Termination termination = Termination.install()) {
-      warmUp(new EarlierRuns(settings.state(), settings.spares()));
-      run(settings, source, abandonsStore, log, termination);
+      EarlierRuns earlier = new EarlierRuns(settings.state(), settings.spares());
+      warmUp(earlier);
+      run(settings, source, abandonsStore, new Company(settings, earlier), log, termination);
     }
   }
 
   private static void run(
-      Settings settings, Source source, boolean abandonsStore, Log log, Termination termination)
+      Settings settings,
+      Source source,
+      boolean abandonsStore,
+      Company company,
+      Log log,
+      Termination termination)
       throws IOException {
     Clock clock = new Clock();
     CompletableFuture<Loop> running = new CompletableFuture<>();
@@ -107,7 +113,8 @@ public final class Node {
                           new Gauge(settings.identity().authority()),
                           state,
                           peers,
-                          listeners.andThen(log::record),
+                          company.isExpected(),
+                          listeners.andThen(log::record).andThen(company::hear),
                           listeners.hasRoom(),
                           log),
                       names.unresolved(),
@@ -154,7 +161,7 @@ public final class Node {
               settings.socket(),
               selector,
               switchboard,
-              self(settings, credential, clock, troubles),
+              self(settings, credential, company, clock, troubles),
               log::warn)) {
         Loop loop = new Loop(selector, udp, clients, switchboard, clock);
         running.complete(loop);
@@ -341,7 +348,11 @@ public final class Node {
   }
 
   private static Self self(
-      Settings settings, OwnCredential credential, Clock clock, Supplier<List<Trouble>> troubles) {
+      Settings settings,
+      OwnCredential credential,
+      Company company,
+      Clock clock,
+      Supplier<List<Trouble>> troubles) {
     Identity identity = settings.identity();
     return new Self(
         identity.name(),
@@ -350,6 +361,7 @@ public final class Node {
         credential::grants,
         clock.startedMs(),
         troubles,
-        settings.fleet().list() instanceof Path list ? list.toAbsolutePath().toString() : "");
+        settings.fleet().list() instanceof Path list ? list.toAbsolutePath().toString() : "",
+        company.isExpected());
   }
 }

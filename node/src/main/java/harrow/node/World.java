@@ -26,6 +26,7 @@ record World(
     Gauge gauge,
     StateDirectory state,
     List<Address> seeds,
+    boolean expectsOthers,
     Consumer<Event> events,
     Predicate<String> room,
     Log log)
@@ -55,6 +56,12 @@ record World(
   @Override
   public List<LocalNetwork> localNetworks() {
     return interfaces.networks();
+  }
+
+  /** Those whom an emptied node has forgotten still dial it, whether or not it hears broadcasts. */
+  @Override
+  public boolean mayBeFound() {
+    return expectsOthers || !localNetworks().isEmpty();
   }
 
   @Override

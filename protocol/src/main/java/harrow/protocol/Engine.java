@@ -31,6 +31,7 @@ import harrow.protocol.register.CredentialExchange;
 import harrow.protocol.register.Registrar;
 import harrow.protocol.revocation.Vetter;
 import harrow.protocol.station.Contact;
+import harrow.protocol.station.Promised;
 import harrow.protocol.station.Station;
 import java.util.List;
 
@@ -193,6 +194,7 @@ public final class Engine implements Protocol {
   private final Vetter vetter;
   private final PollCycle polls;
   private final boolean knowsPeers;
+  private final long startedUs;
 
   public Engine(Settings settings, Memory memory, Entropy entropy, Effects effects, long nowUs) {
     this(settings, memory, entropy, effects, Observer.NONE, nowUs);
@@ -215,7 +217,8 @@ public final class Engine implements Protocol {
     station.boot = settings.boot;
     persistence = new Persistence(station, settings.seeds, memory);
     List<Address> peers = persistence.peersBut(settings.listen);
-    knowsPeers = !peers.isEmpty();
+    startedUs = nowUs;
+    knowsPeers = !peers.isEmpty() || settings.unresolved > 0;
     // One that it remembers may be where a name last led.
     List<Address> given =
         peers.stream()
@@ -303,9 +306,14 @@ public final class Engine implements Protocol {
     }
     moveTo(nowUs);
     boolean signed = settings.signedGroups.stream().anyMatch(glob -> Names.matches(glob, name));
-    boolean hasPeers = knowsPeers || !links.all().isEmpty();
+    boolean hasPeers = knowsPeers || !links.all().isEmpty() || mayYetBeDialled(nowUs);
     groups.join(
         name, () -> new Group(station, links, vetter, registrar, name, signed, hasPeers, observer));
+  }
+
+  /** Whoever answers a node's first knock (D9), or is still dialling it, takes a moment. */
+  private boolean mayYetBeDialled(long nowUs) {
+    return nowUs - startedUs < Promised.SPLIT_US && station.effects.mayBeFound();
   }
 
   @Override

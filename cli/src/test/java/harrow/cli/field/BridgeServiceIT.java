@@ -6,6 +6,8 @@ import harrow.cli.field.Field.Laptop;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The bridge as an operator runs it: started before its node, with TLS, and reloaded. */
 class BridgeServiceIT {
@@ -72,6 +74,35 @@ class BridgeServiceIT {
     }
   }
 
+  /** Either it has been given a peer, or it has met a member before its state was emptied. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aReadingThatWouldBeKeptForNobodyIsRefused(boolean isEmptied, @TempDir Path dir) {
+    try (Field field = new Field(dir)) {
+      Laptop ana = field.ana;
+      ana.run("harrow ca init ca && harrow ca issue ca --groups ops --out keys ana ben");
+      field.ben.startNode();
+      String node = "harrow node --credentials keys/ana --group ops ";
+      if (isEmptied) {
+        Job earlier = ana.start(node + "--state lost");
+        ana.sees(2);
+        earlier.kill();
+      }
+      field.isolate(ana);
+      ana.start(isEmptied ? node : node + "--peer " + field.ben.ip);
+      Job bridge = ana.start("harrow mqtt --group ops --keep 1h").shows("is served");
+      String publish = "mosquitto_pub -V 5 -d -q 1 -t ops -m ";
+
+      assertThat(ana.start(publish + "early").shows("PUBACK").out()).contains("RC:128");
+      bridge.shows("would keep it for nobody");
+
+      field.heal();
+      ana.sees(2);
+      assertThat(ana.run(publish + "late").out()).contains("RC:0");
+      assertThat(field.ben.run("harrow sub ops --count 1").out()).isEqualTo("late\n");
+    }
+  }
+
   @Test
   void localTopicsNeedNoNodeAndAKeptMessageOutlastsTheBridgeWithoutState(@TempDir Path dir) {
     try (Field field = new Field(dir)) {
@@ -82,7 +113,7 @@ class BridgeServiceIT {
       ana.run("mosquitto_pub -q 1 -r -t tele/x -m early");
       ana.start("mosquitto_sub -t tele/x -C 1").shows("early");
 
-      ana.startNode();
+      ana.start("harrow node --credentials keys/ana --group ops");
       bridge.shows("is served");
       String subscribe = "mosquitto_sub -c -i pump -q 1 -t ops/x ";
       ana.run(subscribe + "-E && mosquitto_pub -q 1 -t ops/x -m evacuate");

@@ -108,6 +108,7 @@ public final class NoticeWriter {
     json.writeStringField("version", Build.VERSION);
     json.writeNumberField("clock_ms", hello.clockMs());
     json.writeNumberField("started_ms", self.startedMs());
+    json.writeBooleanField("expects_others", self.expectsOthers());
     json.writeObjectFieldStart("supports");
     for (Op op : Op.values()) {
       strings(op.word, op.fields);

@@ -10,6 +10,7 @@ import java.util.function.Supplier;
  *
  * @param startedMs the machine's uptime when the node's clock began
  * @param fleetList the path of the list of the devices that it coordinates, or empty
+ * @param expectsOthers whether it has been given a peer, or has met a member in an earlier run
  */
 public record Self(
     String name,
@@ -18,9 +19,10 @@ public record Self(
     Supplier<List<String>> grants,
     long startedMs,
     Supplier<List<Trouble>> troubles,
-    String fleetList) {
+    String fleetList,
+    boolean expectsOthers) {
   public Self(String name, Address listen, String authority, List<String> grants) {
-    this(name, listen, authority, () -> grants, 0, List::of, "");
+    this(name, listen, authority, () -> grants, 0, List::of, "", false);
   }
 
   /** Whether this is the program that was compiled ahead of time, or the JVM. */

@@ -35,6 +35,11 @@ public interface Effects {
     return List.of();
   }
 
+  /** Whether others may find this node as it starts, although it knows of none of them. */
+  default boolean mayBeFound() {
+    return false;
+  }
+
   void emit(Event event);
 
   /**

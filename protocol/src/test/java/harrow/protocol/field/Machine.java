@@ -190,6 +190,11 @@ final class Machine extends Node {
   }
 
   @Override
+  public boolean mayBeFound() {
+    return field.broadcasts;
+  }
+
+  @Override
   public List<LocalNetwork> localNetworks() {
     if (pointToPoint) {
       return List.of();

@@ -46,6 +46,17 @@ class NewRouterTest {
     assertThat(knocks).as("too short for a name or a group").allMatch(knock -> knock.length == 17);
   }
 
+  /** What its programs sent in a view of one would be confirmed, and reach nobody. */
+  @Test
+  void aNewNodeLooksForTheOthersBeforeItsFirstView() {
+    field.group(1, 2);
+    Machine newcomer = field.add("new", "site-0").start().join(GROUP);
+
+    field.awaitView(5 * SECOND, field.machines);
+
+    assertThat(newcomer.viewsInstalled).isOne();
+  }
+
   @Test
   void soDoTwoTeamsThatHaveNeverHeardOfEachOther() {
     List<Machine> all = field.machines;
