@@ -22,6 +22,11 @@
     </dependency>
     <dependency>
       <groupId>harrow</groupId>
+      <artifactId>harrow-tak</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>harrow</groupId>
       <artifactId>harrow-testing</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

@@ -1,5 +1,6 @@
 // A TAK client for tests: node client.js HOST:PORT|PACKAGE.zip
 // It sends what each line of its input says, and prints a line for each event that it gets.
+// The line `map LABEL` prints its map: each uid's remarks, as it last sent or got them.
 import { createInterface } from "node:readline";
 import CoT, { DirectChat, ForceDelete } from "@tak-ps/node-cot";
 import { connect, point } from "./connect.js";
@@ -31,9 +32,18 @@ function describe(cot) {
   return cot.is_chat() ? `chat ${remarks}` : `${event.uid} ${remarks}`;
 }
 
+const map = new Map();
+
+function take(cot) {
+  const [first, second] = describe(cot).split(" ");
+  if (first === "delete") map.delete(second);
+  else if (first !== "pong" && first !== "chat") map.set(first, second);
+  return cot;
+}
+
 const write = await connect(
   process.argv[2],
-  (cot) => console.log(describe(cot)),
+  (cot) => console.log(describe(take(cot))),
   () => {
     console.error("closed");
     process.exit();
@@ -42,5 +52,6 @@ const write = await connect(
 console.error("connected");
 for await (const line of createInterface({ input: process.stdin })) {
   const [command, ...words] = line.split(" ");
-  write(command === "raw" ? words.join(" ") : commands[command](...words).to_xml());
+  if (command === "map") console.error(`map ${words[0]}: ${[...map].map(String).sort().join(" ")}`);
+  else write(command === "raw" ? words.join(" ") : take(commands[command](...words)).to_xml());
 }

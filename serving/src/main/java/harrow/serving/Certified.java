@@ -17,7 +17,10 @@ import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import org.bouncycastle.asn1.ASN1Encodable;
 import org.bouncycastle.asn1.ASN1Integer;
 import org.bouncycastle.asn1.DERBitString;
@@ -29,8 +32,10 @@ import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x500.X500NameBuilder;
 import org.bouncycastle.asn1.x500.style.BCStyle;
 import org.bouncycastle.asn1.x509.AlgorithmIdentifier;
+import org.bouncycastle.asn1.x509.AuthorityKeyIdentifier;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.Extensions;
+import org.bouncycastle.asn1.x509.SubjectKeyIdentifier;
 import org.bouncycastle.asn1.x509.SubjectPublicKeyInfo;
 import org.bouncycastle.asn1.x509.TBSCertificate;
 import org.bouncycastle.asn1.x509.Time;
@@ -48,15 +53,24 @@ public record Certified(X509Certificate certificate, PrivateKey key) {
   public static Certified selfSigned(String name, KeyPair keys, Extension... extensions)
       throws IOException, GeneralSecurityException {
     return new Certified(
-        sign(nameOf(name), keys.getPrivate(), name, keys.getPublic(), extensions),
-        keys.getPrivate());
+        sign(nameOf(name), keys, name, keys.getPublic(), extensions), keys.getPrivate());
   }
 
   /** Certifies other keys with this one. */
   public Certified issue(String name, KeyPair keys, Extension... extensions)
       throws IOException, GeneralSecurityException {
     X500Name issuer = X500Name.getInstance(certificate.getSubjectX500Principal().getEncoded());
-    return new Certified(sign(issuer, key, name, keys.getPublic(), extensions), keys.getPrivate());
+    return new Certified(
+        sign(issuer, keys(), name, keys.getPublic(), extensions), keys.getPrivate());
+  }
+
+  public KeyPair keys() {
+    return new KeyPair(certificate.getPublicKey(), key);
+  }
+
+  /** Whether its certificate names its key, as strict verifiers require of an authority's. */
+  public boolean hasKeyIdentifier() {
+    return certificate.getExtensionValue(Extension.subjectKeyIdentifier.getId()) != null;
   }
 
   /** Undoes {@link #pem}. */
@@ -94,9 +108,9 @@ public record Certified(X509Certificate certificate, PrivateKey key) {
   }
 
   private static X509Certificate sign(
-      X500Name issuer, PrivateKey issuersKey, String name, PublicKey key, Extension[] extensions)
+      X500Name issuer, KeyPair issuersKeys, String name, PublicKey key, Extension[] extensions)
       throws IOException, GeneralSecurityException {
-    boolean isRsa = issuersKey.getAlgorithm().equals("RSA");
+    boolean isRsa = issuersKeys.getPublic().getAlgorithm().equals("RSA");
     var algorithm =
         isRsa
             ? new AlgorithmIdentifier(
@@ -110,16 +124,29 @@ public record Certified(X509Certificate certificate, PrivateKey key) {
     fields.setStartDate(new Time(new DERUTCTime("700101000000Z")));
     fields.setEndDate(new Time(new DERUTCTime("491231235959Z")));
     fields.setSubjectPublicKeyInfo(SubjectPublicKeyInfo.getInstance(key.getEncoded()));
-    if (extensions.length > 0) {
-      fields.setExtensions(new Extensions(extensions));
-    }
+    List<Extension> all = new ArrayList<>(List.of(extensions));
+    all.add(
+        Extension.create(
+            Extension.subjectKeyIdentifier, false, new SubjectKeyIdentifier(idOf(key))));
+    all.add(
+        Extension.create(
+            Extension.authorityKeyIdentifier,
+            false,
+            new AuthorityKeyIdentifier(idOf(issuersKeys.getPublic()))));
+    fields.setExtensions(new Extensions(all.toArray(Extension[]::new)));
     TBSCertificate signed = fields.generateTBSCertificate();
     Signature signer = Signature.getInstance(isRsa ? "SHA256withRSA" : "SHA256withECDSA");
-    signer.initSign(issuersKey);
+    signer.initSign(issuersKeys.getPrivate());
     signer.update(signed.getEncoded());
     return decode(
         new DERSequence(new ASN1Encodable[] {signed, algorithm, new DERBitString(signer.sign())})
             .getEncoded());
+  }
+
+  /** RFC 7093's first method. */
+  private static byte[] idOf(PublicKey key) throws GeneralSecurityException {
+    byte[] bits = SubjectPublicKeyInfo.getInstance(key.getEncoded()).getPublicKeyData().getBytes();
+    return Arrays.copyOf(MessageDigest.getInstance("SHA-256").digest(bits), 20);
   }
 
   private static X500Name nameOf(String name) {

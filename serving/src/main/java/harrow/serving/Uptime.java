@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
 
 /**
  * The time since the machine started, including the time for which it was suspended. Java's own
@@ -29,6 +31,15 @@ public final class Uptime {
       lastMs = read();
     }
     return lastMs;
+  }
+
+  /** Tells this start of the machine from any other. It is empty if nothing does. */
+  public static String boot() {
+    try {
+      return Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip();
+    } catch (IOException _) {
+      return "";
+    }
   }
 
   private static long read() {

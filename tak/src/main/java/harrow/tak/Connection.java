@@ -4,11 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.codec.DelimiterBasedFrameDecoder;
 import io.netty.handler.codec.TooLongFrameException;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -23,6 +21,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements S
   /** A client is not read while so many of its events wait for the node, so it starves no other. */
   private static final int MAX_OPEN = 64;
 
+  /** The same for pings that wait for their answers. */
+  private static final int MAX_PINGS = 1024;
+
   /** Overflow counts and drops the oldest, so that a feed which only writes is not stopped. */
   private static final int MAX_NOTICES = 64;
 
@@ -33,20 +34,20 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements S
   private static final int FAREWELL_S = 1;
 
   private final Channel channel;
-  private final Picture picture;
+  private final Picture.Reader reader;
   private final SharedMap map;
   private final Consumer<String> log;
   private final Queue<String> notices = new ArrayDeque<>();
-  private long revision;
+  private int pings;
   private int open;
   private long noticesLeftOut;
-  private boolean owesPong;
+  private long pongsOwed;
   private boolean isScheduled;
   private boolean isDropped;
 
-  Connection(Channel channel, Picture picture, SharedMap map, Consumer<String> log) {
+  Connection(Channel channel, SharedMap map, Consumer<String> log) {
     this.channel = channel;
-    this.picture = picture;
+    reader = map.picture.new Reader(this);
     this.map = map;
     this.log = log;
   }
@@ -54,12 +55,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements S
   void start() {
     // A write to a client that has closed must not discard what it had sent.
     channel.config().setAutoClose(false);
-    ByteBuf end = Unpooled.copiedBuffer(Cot.END, UTF_8);
-    channel
-        .pipeline()
-        .addLast(
-            new DelimiterBasedFrameDecoder(Cot.MAX_BYTES - Cot.END.length(), false, true, end),
-            this);
+    channel.pipeline().addLast(new EventFrames(), this);
     schedule();
   }
 
@@ -78,7 +74,8 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements S
     switch (event.kind()) {
       case PING -> {
         // A pong is the only acknowledgement that TAK has, so it must not pass an unsaved event.
-        count(1);
+        pings++;
+        pace();
         var _ = map.outbox.settled(this).thenRun(this::pong);
       }
       case ADDRESSED ->
@@ -86,7 +83,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements S
               "Not sent: it was addressed to certain people, and every member of this group could read it. Use "
                   + Cot.ALL_CHAT
                   + ", or broadcast it.");
-      case POSITION, MARKER, DELETION, CHAT -> {
+      case POSITION, MARKER, ALERT, DELETION, CHAT -> {
         count(1);
         var _ = map.share(event, this).whenComplete((_, _) -> count(-1));
       }
@@ -95,14 +92,30 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements S
   }
 
   private void pong() {
-    count(-1);
-    owesPong = true;
+    pings--;
+    pace();
+    pongsOwed++;
     schedule();
   }
 
   private void count(int change) {
     open += change;
-    channel.config().setAutoRead(open < MAX_OPEN);
+    pace();
+  }
+
+  private void pace() {
+    channel.config().setAutoRead(open < MAX_OPEN && pings < MAX_PINGS);
+  }
+
+  @Override
+  public void correct(String uid) {
+    reader.correct(uid);
+    schedule();
+  }
+
+  @Override
+  public boolean isConnected() {
+    return channel.isActive();
   }
 
   @Override
@@ -153,27 +166,29 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> implements S
     while (!notices.isEmpty()) {
       append(out, OwnEvents.notice(notices.remove()));
     }
-    if (owesPong) {
-      owesPong = false;
+    for (; pongsOwed > 0 && out.readableBytes() < TURN_BYTES; pongsOwed--) {
       append(out, OwnEvents.pong());
     }
-    revision =
-        isDropped
-            ? picture.revision()
-            : picture.read(revision, this, xml -> append(out, xml) < TURN_BYTES);
+    if (!isDropped) {
+      reader.read(xml -> append(out, xml) < TURN_BYTES);
+    }
     if (out.isReadable()) {
       var _ = channel.writeAndFlush(out);
     } else {
       out.release();
     }
-    if (revision < picture.revision()) {
+    if (pongsOwed > 0 || (!isDropped && reader.isBehind())) {
       schedule();
     }
   }
 
-  private static int append(ByteBuf out, String xml) {
+  private static void append(ByteBuf out, String xml) {
+    var _ = append(out, new Xml(xml));
+  }
+
+  private static int append(ByteBuf out, Xml xml) {
     out.writeCharSequence(PROLOG, UTF_8);
-    out.writeCharSequence(xml, UTF_8);
+    xml.writeTo(out);
     return out.readableBytes();
   }
 

@@ -2,14 +2,17 @@ package harrow.tak;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import harrow.client.Payload;
 import harrow.tak.Cot.Kind;
 import java.io.StringReader;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.format.DateTimeParseException;
-import java.util.Objects;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -31,32 +34,42 @@ final class CotParser {
 
   private static final Pattern PROLOG = Pattern.compile("\\A[\\s\\uFEFF]*+(<\\?xml[^>]*+>\\s*+)?");
 
-  /** Callsigns that some clients write in a destination to mean everybody. */
-  private static final Set<String> EVERYBODY = Set.of("All Streaming", Cot.ALL_CHAT);
-
   /** One that is stale from the start is still shown once, since that removes what it replaces. */
   private static final long MIN_LIFETIME_S = 1;
 
-  private static final long MAX_LIFETIME_S = Duration.ofDays(366).toSeconds();
+  /** pytak keeps its connection alive with deletions of these, which name no target. */
+  private static final Set<String> KEEP_ALIVES = Set.of("takPing", "takPong");
 
-  private static final XMLInputFactory XML = XMLInputFactory.newDefaultFactory();
-
-  static {
-    XML.setProperty(XMLInputFactory.SUPPORT_DTD, false);
-    XML.setProperty(XMLInputFactory.IS_SUPPORTING_EXTERNAL_ENTITIES, false);
-    // Plug-ins use prefixes that they never declare.
-    XML.setProperty(XMLInputFactory.IS_NAMESPACE_AWARE, false);
-  }
+  private static final XMLInputFactory LENIENT = factory(false);
 
   private final XMLStreamReader reader;
+  private final Prefixes prefixes = new Prefixes();
+  private final Address address = new Address();
   private boolean hasPoint;
   private boolean isArchived;
   private boolean isClientsOwn;
-  private boolean isAddressed;
+  private boolean isEmergency;
   private String linkedUid = "";
 
   private CotParser(XMLStreamReader reader) {
     this.reader = reader;
+  }
+
+  static XMLInputFactory factory(boolean knowsNamespaces) {
+    XMLInputFactory factory = XMLInputFactory.newDefaultFactory();
+    factory.setProperty(XMLInputFactory.SUPPORT_DTD, false);
+    factory.setProperty(XMLInputFactory.IS_SUPPORTING_EXTERNAL_ENTITIES, false);
+    factory.setProperty(XMLInputFactory.IS_NAMESPACE_AWARE, knowsNamespaces);
+    return factory;
+  }
+
+  /** Other programs may use the group too, and what they send must not spoil a client's stream. */
+  static Optional<Cot> find(Payload payload, Set<Kind> kinds) {
+    try {
+      return Optional.of(parse(payload.bytes())).filter(event -> kinds.contains(event.kind()));
+    } catch (Malformed _) {
+      return Optional.empty();
+    }
   }
 
   static Cot parse(byte[] bytes) throws Malformed {
@@ -66,14 +79,17 @@ final class CotParser {
       String xml = PROLOG.matcher(text).replaceFirst("").stripTrailing();
       // So there is no DTD, and no client takes it to end early.
       require(
-          xml.startsWith("<event") && xml.indexOf(Cot.END) == xml.length() - Cot.END.length(),
+          xml.startsWith(Cot.START)
+              && (xml.contains(Cot.END)
+                  ? xml.indexOf(Cot.END) == xml.length() - Cot.END.length()
+                  : xml.endsWith("/>")),
           "it is not one event element");
-      return new CotParser(XML.createXMLStreamReader(new StringReader(xml))).read(xml);
+      return new CotParser(LENIENT.createXMLStreamReader(new StringReader(xml))).read(xml);
     } catch (CharacterCodingException _) {
       throw new Malformed("it is not UTF-8");
     } catch (XMLStreamException _) {
       throw new Malformed("it is not well-formed XML");
-    } catch (DateTimeParseException _) {
+    } catch (DateTimeException _) {
       throw new Malformed("its time or stale is not a date");
     }
   }
@@ -81,73 +97,95 @@ final class CotParser {
   private Cot read(String xml) throws XMLStreamException, Malformed {
     reader.nextTag();
     require(reader.getLocalName().equals("event"), "it is not one event element");
-    String uid = attribute("uid");
-    String type = attribute("type");
-    String how = attribute("how");
-    Duration span =
-        Duration.between(Instant.parse(attribute("time")), Instant.parse(attribute("stale")));
+    Map<String, String> root = attributes(true);
+    Instant time = Instant.parse(root.getOrDefault("time", ""));
+    Duration span = Duration.between(time, Instant.parse(root.getOrDefault("stale", "")));
     while (reader.hasNext()) {
       if (reader.next() == XMLStreamConstants.START_ELEMENT) {
-        note(reader.getLocalName());
+        note(reader.getLocalName(), attributes(false));
       }
     }
-    Kind kind = kindOf(type, how);
+    String type = root.getOrDefault("type", "");
+    String uid = root.getOrDefault("uid", "");
+    Kind kind = kindOf(uid, type, root.getOrDefault("how", ""));
     require(!type.isEmpty(), "it has no type");
     require(hasPoint || kind == Kind.PING || kind == Kind.CONTROL, "it has no point");
     uid = kind == Kind.DELETION && !linkedUid.isEmpty() ? linkedUid : uid;
     require(!uid.isEmpty() && uid.length() <= Cot.MAX_UID_CHARS, "its uid is empty or too long");
-    long lifetimeS = Math.clamp(span.plusMillis(999).toSeconds(), MIN_LIFETIME_S, MAX_LIFETIME_S);
-    return new Cot(kind, uid, Duration.ofSeconds(lifetimeS), xml);
+
+    String shown = prefixes.mend(xml);
+    if (kind == Kind.ALERT) {
+      // ATAK sends it once, stale after 10 s, and leaves it to the server to keep it standing.
+      span = Cot.MAX_LIFETIME;
+      shown = RootTag.withStale(shown, time.plus(span));
+    }
+    long lifetimeS =
+        Math.clamp(span.plusMillis(999).toSeconds(), MIN_LIFETIME_S, Cot.MAX_LIFETIME.toSeconds());
+    Xml written = new Xml(xml);
+    return new Cot(
+        kind,
+        uid,
+        Duration.ofSeconds(lifetimeS),
+        written,
+        shown.equals(xml) ? written : new Xml(shown));
   }
 
-  /** Where an element stands does not matter, so that none can hide an address. */
-  private void note(String element) {
+  private void note(String element, Map<String, String> attributes) throws Malformed {
+    prefixes.note(element, false);
+    address.note(element, attributes);
     switch (element) {
       case "point" -> hasPoint = true;
       case "archive" -> isArchived = true;
-      case "contact" -> isClientsOwn |= !attribute("endpoint").isEmpty();
-      case "link" -> linkedUid = linkedUid.isEmpty() ? attribute("uid") : linkedUid;
-      case "dest" ->
-          isAddressed |=
-              reader.getAttributeCount() != 1 || !EVERYBODY.contains(attribute("callsign"));
-      case "__chat", "chatgrp" ->
-          isAddressed |= !isForAll(attribute("id")) || !isForAll(attribute("chatroom"));
-      case "remarks" -> isAddressed |= !isForAll(attribute("to"));
+      case "emergency" -> isEmergency = true;
+      case "contact" -> isClientsOwn |= !attributes.getOrDefault("endpoint", "").isEmpty();
+      case "link" ->
+          linkedUid = linkedUid.isEmpty() ? attributes.getOrDefault("uid", "") : linkedUid;
       default -> {}
     }
   }
 
-  private static boolean isForAll(String room) {
-    return room.isEmpty() || EVERYBODY.contains(room);
-  }
-
-  private Kind kindOf(String type, String how) {
+  private Kind kindOf(String uid, String type, String how) {
     if (type.equals("t-x-c-t")) {
       return Kind.PING;
     }
+    boolean deletes = type.equals("t-x-d-d");
     // A refusal of a chat's receipt would be answered by another receipt.
-    if (Stream.of("t-x-c-", "t-x-takp-", "t-b", "b-t-f-").anyMatch(type::startsWith)) {
+    if (Stream.of("t-x-c-", "t-x-takp-", "t-b", "b-t-f-").anyMatch(type::startsWith)
+        || (deletes && linkedUid.isEmpty() && KEEP_ALIVES.contains(uid))) {
       return Kind.CONTROL;
     }
-    if (isAddressed) {
+    if (address.isForSome(uid)) {
       return Kind.ADDRESSED;
     }
     if (type.equals("b-t-f")) {
       return Kind.CHAT;
     }
-    if (type.equals("t-x-d-d")) {
+    if (deletes) {
       return Kind.DELETION;
+    }
+    if (type.startsWith("b-a-o") || (type.startsWith("b-a") && isEmergency)) {
+      return Kind.ALERT;
     }
     boolean isTrack =
         type.startsWith("a-") && (isClientsOwn || (how.startsWith("m") && !isArchived));
     return isTrack || type.startsWith("b-m-p-s-p-i") ? Kind.POSITION : Kind.MARKER;
   }
 
-  private String attribute(String name) {
-    return Objects.requireNonNullElse(reader.getAttributeValue(null, name), "");
+  /** By their whole names, since the reader's own search would take {@code x:to} for {@code to}. */
+  private Map<String, String> attributes(boolean isRoot) throws Malformed {
+    Map<String, String> all = new HashMap<>();
+    for (int i = 0; i < reader.getAttributeCount(); i++) {
+      String prefix = reader.getAttributePrefix(i);
+      String name =
+          (prefix == null || prefix.isEmpty() ? "" : prefix + ":")
+              + reader.getAttributeLocalName(i);
+      prefixes.note(name, isRoot);
+      all.put(name, reader.getAttributeValue(i));
+    }
+    return all;
   }
 
-  private static void require(boolean condition, String reason) throws Malformed {
+  static void require(boolean condition, String reason) throws Malformed {
     if (!condition) {
       throw new Malformed(reason);
     }

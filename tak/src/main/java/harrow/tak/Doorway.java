@@ -5,15 +5,17 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslHandler;
 import java.nio.channels.SocketChannel;
 import java.security.cert.Certificate;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -23,10 +25,8 @@ public abstract sealed class Doorway {
   abstract void consider(
       Channel channel, SocketChannel socket, Runnable enter, Consumer<String> refuse);
 
-  /** Those that are in, and no longer may be. */
-  List<Channel> unwelcome() {
-    return List.of();
-  }
+  /** Cuts off those that are in, and no longer may be. It is called about once a second. */
+  void review() {}
 
   /** Lets in the local users that pass the test, without TLS. */
   public static Doorway forUsers(Predicate<SocketChannel> welcome) {
@@ -84,12 +84,12 @@ public abstract sealed class Doorway {
 
   private static final class Invited extends Doorway {
     /** Overflow closes the oldest, so that strangers who say nothing keep nobody out. */
-    private static final int MAX_HANDSHAKES = 1024;
+    private static final int MAX_HANDSHAKES = TakServer.MAX_CLIENTS;
 
     private final Tls tls;
     private final Invitations invitations;
     private final SequencedSet<Channel> handshakes = new LinkedHashSet<>();
-    private final Map<Channel, Certificate> admitted = new HashMap<>();
+    private final Set<Guard> admitted = new HashSet<>();
 
     Invited(Tls tls, Invitations invitations) {
       this.tls = tls;
@@ -101,7 +101,6 @@ public abstract sealed class Doorway {
       SslHandler handler = tls.handler(channel);
       Muffler muffler = new Muffler();
       channel.pipeline().addLast(handler, muffler);
-      channel.closeFuture().addListener(_ -> admitted.remove(channel));
       handshakes.add(channel);
       if (handshakes.size() > MAX_HANDSHAKES) {
         var _ = handshakes.removeFirst().close();
@@ -119,22 +118,66 @@ public abstract sealed class Doorway {
               return;
             }
             Certificate certificate = handler.engine().getSession().getPeerCertificates()[0];
-            if (invitations.stands(certificate)) {
-              admitted.put(channel, certificate);
-              channel.pipeline().remove(muffler);
+            Guard guard =
+                new Guard(handler, channel, () -> invitations.stands(certificate), refuse);
+            channel.pipeline().replace(muffler, null, guard);
+            if (guard.check()) {
+              admitted.add(guard);
+              channel.closeFuture().addListener(_ -> admitted.remove(guard));
               enter.run();
-            } else {
-              refuse.accept("its invitation has been withdrawn or replaced");
             }
           });
     }
 
     @Override
-    List<Channel> unwelcome() {
-      return admitted.entrySet().stream()
-          .filter(each -> !invitations.stands(each.getValue()))
-          .map(Map.Entry::getKey)
-          .toList();
+    void review() {
+      List.copyOf(admitted).forEach(Guard::check);
+    }
+  }
+
+  /** Passes on nothing that a person sends once their invitation has been withdrawn. */
+  private static final class Guard extends ChannelInboundHandlerAdapter {
+    private final SslHandler tls;
+    private final Channel channel;
+    private final BooleanSupplier stands;
+    private final Consumer<String> refuse;
+    private boolean isOut;
+
+    Guard(SslHandler tls, Channel channel, BooleanSupplier stands, Consumer<String> refuse) {
+      this.tls = tls;
+      this.channel = channel;
+      this.stands = stands;
+      this.refuse = refuse;
+    }
+
+    /** Returns whether the person may stay. */
+    boolean check() {
+      if (!isOut && !stands.getAsBoolean()) {
+        isOut = true;
+        // A polite close waits for a client that does not read, and sends it all that is queued.
+        tls.setCloseNotifyFlushTimeoutMillis(1);
+        if (channel.isOpen()) {
+          channel.config().setOption(ChannelOption.SO_LINGER, 0);
+        }
+        refuse.accept("its invitation has been withdrawn or replaced");
+      }
+      return !isOut;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      if (check()) {
+        context.fireChannelRead(message);
+      } else {
+        ((ByteBuf) message).release();
+      }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      if (!isOut) {
+        context.fireExceptionCaught(cause);
+      }
     }
   }
 

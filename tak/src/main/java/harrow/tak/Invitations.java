@@ -71,16 +71,16 @@ public record Invitations(Path directory) {
 
   /** Takes a certificate that the authority has signed. In doubt, the answer is no. */
   boolean stands(Certificate certificate) {
-    String name =
-        ((X509Certificate) certificate)
-            .getSubjectX500Principal()
-            .getName()
-            .replaceFirst("^CN=", "");
+    String name = nameOf((X509Certificate) certificate);
     try {
       return SavedText.read(recordOf(name)).strip().equals(Certified.fingerprint(certificate));
     } catch (IOException | GeneralSecurityException | IllegalArgumentException _) {
       return false;
     }
+  }
+
+  private static String nameOf(X509Certificate certificate) {
+    return certificate.getSubjectX500Principal().getName().replaceFirst("^CN=", "");
   }
 
   private Path recordOf(String name) {
@@ -98,7 +98,11 @@ public record Invitations(Path directory) {
       }
     }
     try {
-      return Certified.parse(SavedText.read(file));
+      Certified saved = Certified.parse(SavedText.read(file));
+      // Under the same name and key it is the same authority, to the packages that it has issued.
+      return saved.hasKeyIdentifier()
+          ? saved
+          : asAuthority(nameOf(saved.certificate()), saved.keys());
     } catch (IOException | GeneralSecurityException | IllegalStateException e) {
       throw new IOException("cannot use " + file + ": " + e.getMessage(), e);
     }
@@ -106,9 +110,14 @@ public record Invitations(Path directory) {
 
   private static Certified newAuthority() throws IOException, GeneralSecurityException {
     // A client that is invited to several sites finds each one's authority by its name.
+    return asAuthority("Harrow TAK authority " + UUID.randomUUID(), newKeys());
+  }
+
+  private static Certified asAuthority(String name, KeyPair keys)
+      throws IOException, GeneralSecurityException {
     return Certified.selfSigned(
-        "Harrow TAK authority " + UUID.randomUUID(),
-        newKeys(),
+        name,
+        keys,
         Extension.create(Extension.basicConstraints, true, new BasicConstraints(0)),
         Extension.create(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign)));
   }

@@ -5,13 +5,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import harrow.client.Client;
 import harrow.client.Event;
 import harrow.client.HarrowException;
+import harrow.client.KeptEvent;
+import harrow.client.Outcome;
 import harrow.client.Payload;
 import harrow.client.Priority;
 import harrow.client.Put;
 import harrow.client.Send;
 import harrow.client.Stamp;
 import harrow.client.Stored;
+import harrow.client.Subscription;
 import harrow.crypto.Hash;
+import harrow.serving.Uptime;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,12 +29,15 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The server's one client of the node. It passes all that it hears to the server's thread. */
-final class NodeLink implements SharedMap.Group, AutoCloseable {
-  /** It outlasts most changes of view. A position that has waited longer is not worth sending. */
-  private static final Duration POSITION_HOLD = Duration.ofSeconds(2);
+final class NodeLink implements Group, AutoCloseable {
+  /**
+   * Two steps of the clock. So no date is too early, and a change always beats one that had been
+   * saved anywhere when it was made.
+   */
+  private static final long CLOCK_ERROR_MS = 20;
 
   /** Beyond it the node is not read. */
-  private static final int MAX_QUEUED = 256;
+  private static final int MAX_QUEUED = 128;
 
   private static final Duration REJOIN = Duration.ofMillis(250);
 
@@ -40,6 +47,7 @@ final class NodeLink implements SharedMap.Group, AutoCloseable {
   private final Consumer<String> fail;
   private final Semaphore room = new Semaphore(MAX_QUEUED);
   private volatile @Nullable Client client;
+  private volatile @Nullable SharedMap map;
 
   NodeLink(String group, Executor loop, Consumer<String> log, Consumer<String> fail) {
     this.group = group;
@@ -48,20 +56,40 @@ final class NodeLink implements SharedMap.Group, AutoCloseable {
     this.fail = fail;
   }
 
+  void connect(Path socket) throws IOException {
+    client = Client.connect(socket, event -> pass(() -> on(event)), Uptime::nowMs);
+  }
+
   /** Returns once it is in the group. It stays there, across restarts of the node. */
-  void join(Path socket, SharedMap map) throws IOException, InterruptedException {
-    Client opened = Client.connect(socket, event -> pass(() -> on(event, map)));
-    client = opened;
-    opened.store().watch(group, event -> pass(() -> map.on(event)));
-    while (!tryToJoin(opened)) {
+  void join(SharedMap served) throws IOException, InterruptedException {
+    map = served;
+    watchAgain();
+    while (!tryToJoin(client())) {
       Thread.sleep(REJOIN);
     }
+  }
+
+  @Override
+  public void watchAgain() {
+    client().store().watch(group, event -> pass(() -> Objects.requireNonNull(map).on(event)));
+  }
+
+  @Override
+  public Runnable follow(String cursor, Consumer<KeptEvent> listener) {
+    Subscription following =
+        client().keeping().follow(group, cursor, event -> pass(() -> listener.accept(event)));
     var _ =
-        opened
-            .keeping()
-            .follow(group, "", event -> pass(() -> map.on(event)))
+        following
             .ended()
-            .whenComplete((_, _) -> fail.accept("the node no longer gives it the chat"));
+            .whenComplete((_, failure) -> {
+              if (failure != null && cursor.isEmpty()) {
+                fail.accept("the node no longer gives it the chat");
+              } else if (failure != null) {
+                // The bookmark may be damaged.
+                var _ = follow("", listener);
+              }
+            });
+    return following::close;
   }
 
   private boolean tryToJoin(Client opened) throws IOException {
@@ -69,9 +97,8 @@ final class NodeLink implements SharedMap.Group, AutoCloseable {
       opened.join(group).join();
       return true;
     } catch (CompletionException e) {
-      String reason = String.valueOf(Objects.requireNonNull(e.getCause()).getMessage());
-      if (!HarrowException.PASSING.contains(reason)) {
-        throw new IOException(reason, e);
+      if (!isPassing(e)) {
+        throw new IOException(reasonOf(e), e);
       }
       return false;
     }
@@ -85,19 +112,47 @@ final class NodeLink implements SharedMap.Group, AutoCloseable {
     });
   }
 
+  private void on(Event event) {
+    if (map instanceof SharedMap served) {
+      if (event instanceof Event.Left) {
+        served.outbox.setOpen(false);
+      }
+      on(event, served);
+    }
+  }
+
   private void on(Event event, SharedMap map) {
     switch (event) {
       case Event.Message message -> map.on(message);
       case Event.View _ -> map.outbox.retryAll();
       case Event.Disconnected _ -> log.accept("the node is away, so markers and chat wait for it");
       case Event.Gap gap -> log.accept(wordsFor(gap));
-      case Event.Left left when left.reason().equals(Event.Left.SLOW) -> {
-        var _ = client().join(group);
-      }
+      case Event.Left left when left.reason().equals(Event.Left.SLOW) -> rejoin();
+      // The library does not go back into a group that it was put out of, or had yet to enter.
+      case Event.Connected _ -> rejoin();
       case Event.Left left when !HarrowException.PASSING.contains(left.reason()) ->
           fail.accept("it is out of " + group + ": " + left.reason());
       default -> {}
     }
+  }
+
+  private void rejoin() {
+    var _ =
+        client()
+            .join(group)
+            .whenComplete((_, failure) -> {
+              if (failure != null && !isPassing(failure)) {
+                fail.accept("it cannot join " + group + ": " + reasonOf(failure));
+              }
+            });
+  }
+
+  private static String reasonOf(Throwable failure) {
+    return String.valueOf(Objects.requireNonNullElse(failure.getCause(), failure).getMessage());
+  }
+
+  private static boolean isPassing(Throwable failure) {
+    return HarrowException.PASSING.contains(reasonOf(failure));
   }
 
   private String wordsFor(Event.Gap gap) {
@@ -115,22 +170,38 @@ final class NodeLink implements SharedMap.Group, AutoCloseable {
 
   /** At a priority of their own, positions neither wait for the disk nor crowd anything out. */
   @Override
-  public CompletableFuture<?> send(String xml) {
+  public CompletableFuture<Boolean> send(Xml position, Duration hold) {
+    Send send = Send.text(group, position.toString()).holdingFor(hold).withPriority(Priority.BULK);
     return onLoop(
-        client()
-            .trySend(Send.text(group, xml).holdingFor(POSITION_HOLD).withPriority(Priority.BULK)));
+        client().trySend(send).thenApply(outcome -> !(outcome instanceof Outcome.Refused)));
   }
 
   @Override
-  public CompletableFuture<Stamp> put(String key, String xml, Duration left) {
-    Put put = Put.of(group, key, new Payload.Text(xml)).expiringAfter(left);
-    return onLoop(client().store().put(put).thenApply(Stored::stamp));
+  public CompletableFuture<Stamp> put(Change change) {
+    CompletableFuture<Stored> stored = put(change, change.text());
+    if (change.kind() == Cot.Kind.DELETION && !change.text().isEmpty()) {
+      // Other programs may have filled the store, which then still takes a clearing.
+      stored =
+          stored.exceptionallyCompose(failure ->
+              isPassing(failure) ? CompletableFuture.failedFuture(failure) : put(change, ""));
+    }
+    return onLoop(stored.thenApply(Stored::stamp));
+  }
+
+  private CompletableFuture<Stored> put(Change change, String text) {
+    Put put =
+        Put.of(group, change.key(), new Payload.Text(text))
+            .expiringAfter(change.left())
+            .dated(change.date().atMs() + CLOCK_ERROR_MS, change.date().after())
+            .withPriority(change.kind() == Cot.Kind.ALERT ? Priority.URGENT : Priority.NORMAL);
+    return client().store().put(text.isEmpty() ? put.clearing() : put);
   }
 
   @Override
-  public CompletableFuture<?> keep(String xml, Duration left) {
+  public CompletableFuture<?> keep(Xml line, Duration left) {
+    String xml = line.toString();
     String token =
-        SharedMap.KEY_PREFIX
+        Mirror.KEY_PREFIX
             + HexFormat.of().formatHex(Hash.of("harrow tak chat", xml.getBytes(UTF_8)));
     return onLoop(
         client()

@@ -1,33 +1,38 @@
 package harrow.tak;
 
-import harrow.client.Stamp;
+import harrow.tak.Cot.Kind;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.TreeMap;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The markers, deletions and chat that the node has yet to save. TAK has no acknowledgements, so a
- * client never repeats one: each is tried until it is saved or stale, and its sender is told of any
- * trouble. A deletion is tried even then, since its marker would stay. Chat is saved in order, and
- * so are the changes of each marker. Each is in {@link Unsaved} too, for the next run to go on
- * with.
+ * client never repeats one: each is tried until it is saved, and its sender is told of any trouble.
+ * Chat is saved in order. Of a marker's changes the latest is tried, and the others end with it.
+ * Each is in {@link Unsaved} too, for the next run to go on with.
  */
 final class Outbox {
-  /** Overflow refuses the new event. */
-  private static final long MAX_BYTES = 16 << 20;
+  /** As {@link Shares}, so one client may have half. Overflow refuses the new event. */
+  private static final long MAX_BYTES = 32 << 20;
 
-  private static final int ITEM_BYTES = 256;
+  /** Markers may not take this, so that chat, alerts and deletions find room. */
+  private static final long RESERVE_BYTES = 8 << 20;
 
   /** So many of the largest events are half of what a node holds for one client. */
   private static final int WINDOW = 64;
+
+  /** A node that has saved nothing for so long is no reason to leave a client unread. */
+  private static final long STALL_MS = 2000;
 
   /** A restart of the node takes less, and is not worth a word. */
   private static final long QUIET_MS = 10_000;
@@ -35,107 +40,121 @@ final class Outbox {
   private static final long FIRST_RETRY_MS = 1000;
   private static final long LONGEST_RETRY_MS = 30_000;
 
-  /**
-   * Hands an event to the node. The future completes on the server's thread. Only an event of an
-   * earlier run has a {@linkplain Unsaved.Found floor}.
-   */
+  /** No marker's uid is empty. */
+  private static final String CHAT = "";
+
+  /** Hands events to the node. */
   interface Saver {
-    CompletableFuture<?> save(Cot event, Duration left, @Nullable Stamp floor);
-  }
-
-  private static final class Item {
-    final long serial;
-    final Cot event;
-    final Source source;
-    final long sinceMs;
-    final long untilMs;
-    final CompletableFuture<Void> tried = new CompletableFuture<>();
-
-    /** It completes once the event is saved, or its sender has been told that it is not. */
-    final CompletableFuture<Void> settled = new CompletableFuture<>();
-
-    String trouble = "the node does not answer";
-    long retryMs;
-    long restMs;
-    boolean isAtNode;
-    boolean hasWarned;
-    boolean isOnDisk;
-    @Nullable Stamp floor;
+    /** Why that event must be given up, or null if it is worth trying. */
+    @Nullable String refusal(Pending item);
 
     /**
-     * Whether its sender has since been given another event of that uid, and so needs this back.
+     * The future completes on the server's thread.
+     *
+     * @param lane all that waits of its marker, or of the chat
      */
-    boolean isOvertaken;
+    CompletableFuture<?> save(Pending item, Duration left, Iterable<Pending> lane);
 
-    Item(long serial, Cot event, Source source, long sinceMs, long untilMs) {
-      this.serial = serial;
-      this.event = event;
-      this.source = source;
-      this.sinceMs = sinceMs;
-      this.untilMs = untilMs;
+    /** That is the last change that its sender has made of its marker, and it waits no longer. */
+    void onEnded(Pending item);
+  }
+
+  /** The chat, or the changes of one marker. */
+  private static final class Lane {
+    final String name;
+
+    /** A marker's change stays until a later one is saved, which must be seen to beat it. */
+    final SequencedSet<Pending> items = new LinkedHashSet<>();
+
+    String trouble = "the node does not answer";
+    @Nullable Pending atNode;
+    long retryMs;
+    long restMs;
+
+    Lane(String name) {
+      this.name = name;
+    }
+
+    boolean isChat() {
+      return name.equals(CHAT);
+    }
+
+    Pending next() {
+      return isChat() ? items.getFirst() : items.getLast();
     }
   }
 
-  private final Map<String, List<Item>> lanes = new HashMap<>();
+  private final Map<String, Lane> lanes = new LinkedHashMap<>();
 
-  /** The first item of each lane, unless it is at the node or rests after a failure. */
-  private final NavigableMap<Long, Item> ready = new TreeMap<>();
+  /** The markers' lanes that may be tried, by their senders, which take turns. */
+  private final SequencedMap<Source, SequencedSet<Lane>> turns = new LinkedHashMap<>();
 
   /** For each sender with an unsettled item, when all of its items so far will be settled. */
   private final Map<Source, CompletableFuture<Void>> unsettled = new HashMap<>();
 
+  private final Shares bytes = new Shares();
   private final LongSupplier nowMs;
   private final Saver saver;
-  private @Nullable Unsaved disk;
+  private final Unsaved disk;
+  private final Warnings warnings;
   private long serial;
-  private long bytes;
   private int atNode;
+  private boolean isOpen;
 
-  Outbox(LongSupplier nowMs, Saver saver) {
+  /** When the node last saved something, or had nothing to save. */
+  private long progressMs;
+
+  Outbox(LongSupplier nowMs, Saver saver, Unsaved disk) {
     this.nowMs = nowMs;
     this.saver = saver;
+    this.disk = disk;
+    warnings = new Warnings(disk);
   }
 
   /** Takes up what an earlier run has left. It comes before any client's event. */
-  void resume(Unsaved from, NavigableMap<Long, Unsaved.Found> left, Source log) {
-    disk = from;
-    long now = nowMs.getAsLong();
-    for (Map.Entry<Long, Unsaved.Found> each : left.entrySet()) {
-      Unsaved.Found found = each.getValue();
+  void resume(NavigableMap<Long, Unsaved.Held> left, Source log) {
+    for (Map.Entry<Long, Unsaved.Held> each : left.entrySet()) {
       serial = each.getKey();
-      Item item = new Item(serial, found.event(), log, now, now + found.left().toMillis());
+      Pending item = new Pending(serial, each.getValue(), log, nowMs.getAsLong(), 0);
       item.isOnDisk = true;
-      item.floor = found.floor();
-      item.trouble = "the server was not running";
-      enter(item);
+      item.mayBeSaved = true;
+      bytes.add(log, item.event.bytes());
+      enter(item).trouble = "the server was not running";
     }
     tick();
   }
 
-  /** The future completes once the event has had its first try, or has waited too long for it. */
-  CompletableFuture<Void> add(Cot event, Source source, Duration lifetime, Stamp floor) {
-    if (bytes >= MAX_BYTES) {
-      source.tell(nameOf(event) + " was not shared: too much is waiting for the node.");
-      return CompletableFuture.completedFuture(null);
+  /** The future completes once the event need no longer keep its sender from being read. */
+  CompletableFuture<Void> add(Unsaved.Held held, Source source, long readAt) {
+    Pending item = new Pending(++serial, held, source, nowMs.getAsLong(), readAt);
+    long capacity = MAX_BYTES + (item.event.kind() == Kind.MARKER ? 0 : RESERVE_BYTES);
+    if (!bytes.take(source, item.event.bytes(), capacity)) {
+      close(item, "was not shared: too much is waiting for the node.");
+      saver.onEnded(item);
+      return item.tried;
     }
-    Item item =
-        new Item(
-            ++serial, event, source, nowMs.getAsLong(), nowMs.getAsLong() + lifetime.toMillis());
-    item.isOnDisk = disk != null && disk.add(item.serial, event, lifetime, floor);
-    enter(item);
+    item.isOnDisk = disk.add(item.serial, held);
     CompletableFuture<Void> all = CompletableFuture.allOf(settled(source), item.settled);
     unsettled.put(source, all);
     var _ = all.thenRun(() -> unsettled.remove(source, all));
+    offer(enter(item));
     launch();
+    releaseIfStalled(item);
     return item.tried;
   }
 
-  private void enter(Item item) {
-    List<Item> same = lanes.computeIfAbsent(laneOf(item.event), _ -> new ArrayList<>());
-    same.add(item);
-    bytes += bytesOf(item);
-    if (same.size() == 1) {
-      ready.put(item.serial, item);
+  private Lane enter(Pending item) {
+    progressMs = lanes.isEmpty() ? nowMs.getAsLong() : progressMs;
+    Lane lane = lanes.computeIfAbsent(laneOf(item.event), Lane::new);
+    lane.items.add(item);
+    return lane;
+  }
+
+  /** A feed with much to send waits longer, since it would soon be refused. */
+  private void releaseIfStalled(Pending item) {
+    long patienceMs = bytes.of(item.source) < MAX_BYTES / 4 ? STALL_MS : QUIET_MS;
+    if (nowMs.getAsLong() - progressMs >= patienceMs) {
+      item.tried.complete(null);
     }
   }
 
@@ -144,52 +163,55 @@ final class Outbox {
     return unsettled.getOrDefault(source, CompletableFuture.completedFuture(null));
   }
 
-  /** The client that must not be given an event which has come from the node, if any. */
+  /** The client that has sent an event which has come from the node, if it still waits here. */
   Source sourceOf(Cot event) {
-    return lanes.getOrDefault(laneOf(event), List.of()).stream()
-        .filter(item -> item.event.equals(event) && !item.isOvertaken)
-        .map(item -> item.source)
-        .findFirst()
-        .orElse(Source.ELSEWHERE);
+    if (lanes.get(laneOf(event)) instanceof Lane lane) {
+      for (Pending item : lane.items) {
+        if (item.mayBeSaved && item.event.xml().equals(event.xml())) {
+          return item.source;
+        }
+      }
+    }
+    return Source.ELSEWHERE;
   }
 
-  /** All clients but that one have been given a change of that marker. */
-  void onShown(String uid, Source source) {
-    lanes
-        .getOrDefault(uid, List.of())
-        .forEach(item -> item.isOvertaken |= !item.source.equals(source));
+  /** Markers are put only while the node's values are known. */
+  void setOpen(boolean isOpen) {
+    this.isOpen = isOpen;
+    if (isOpen) {
+      retryAll();
+    }
   }
 
   /** Tries all again at once, since the node is back. */
   void retryAll() {
-    lanes.values().forEach(same -> same.getFirst().retryMs = 0);
+    lanes.values().forEach(lane -> lane.retryMs = 0);
     tick();
   }
 
   /** It is called about once a second. */
   void tick() {
     long now = nowMs.getAsLong();
-    for (Item item : items()) {
-      if (!item.isAtNode && now >= item.untilMs && item.event.kind() != Cot.Kind.DELETION) {
-        giveUp(item);
-      } else if (!item.hasWarned && now >= item.sinceMs + (item.isOnDisk ? QUIET_MS : 0)) {
-        item.hasWarned = true;
-        item.source.tell(
-            "%s is not shared yet: %s. %s"
-                .formatted(
-                    nameOf(item.event),
-                    item.trouble,
-                    secure(item)
-                        ? "The server has it on disk, and will try again."
-                        : "It will be tried again. If you are disconnected before you hear that it is shared, send it again."));
-        item.settled.complete(null);
-        item.tried.complete(null);
+    for (Lane lane : List.copyOf(lanes.values())) {
+      for (Pending item : List.copyOf(lane.items)) {
+        if (item.isClosed) {
+          continue;
+        }
+        // A deletion's stale time says nothing of its marker's.
+        if (now >= item.untilMs
+            && item.event.kind() != Kind.DELETION
+            && !item.equals(lane.atNode)) {
+          item.isStale = true;
+          close(item, "went stale before it could be shared: " + lane.trouble + ".");
+          if (lane.isChat()) {
+            remove(lane, item);
+          }
+        } else if (!item.isOverdue && now >= item.sinceMs + (item.isOnDisk ? QUIET_MS : 0)) {
+          warnings.add(item, lane.trouble);
+        }
+        releaseIfStalled(item);
       }
-    }
-    for (List<Item> same : lanes.values()) {
-      if (!same.getFirst().isAtNode && now >= same.getFirst().retryMs) {
-        ready.put(same.getFirst().serial, same.getFirst());
-      }
+      offer(lane);
     }
     launch();
   }
@@ -198,105 +220,127 @@ final class Outbox {
    * Tells the senders of all that waits that the server is stopping, and returns how much it is.
    */
   int abandon() {
-    for (Item item : items()) {
-      item.source.tell(
-          nameOf(item.event)
-              + " may not have been shared, and the server is stopping. "
-              + (secure(item) ? "It will try again at its next start." : "Send it again."));
+    for (Pending item : waiting()) {
+      item.tell(
+          "may not have been shared, and the server is stopping. "
+              + (item.isOnDisk ? "It will try again at its next start." : "Send it again."));
     }
     return size();
   }
 
-  /** Returns whether nothing but the loss of this machine's disk can lose it now. */
-  private boolean secure(Item item) {
-    return item.isOnDisk && disk != null && disk.sync(item.serial);
-  }
-
-  private List<Item> items() {
-    return lanes.values().stream().flatMap(List::stream).toList();
-  }
-
+  /** How many events have senders that wait for them. */
   int size() {
-    return lanes.values().stream().mapToInt(List::size).sum();
+    return waiting().size();
+  }
+
+  private List<Pending> waiting() {
+    return lanes.values().stream()
+        .flatMap(lane -> lane.items.stream())
+        .filter(item -> !item.isClosed)
+        .toList();
+  }
+
+  private boolean isReady(Lane lane) {
+    return !lane.items.isEmpty() && lane.atNode == null && nowMs.getAsLong() >= lane.retryMs;
+  }
+
+  /** Chat has one event at the node at most, and needs no turn. */
+  private void offer(Lane lane) {
+    if (isReady(lane) && lane.isChat()) {
+      start(lane);
+    } else if (isReady(lane)) {
+      turns.computeIfAbsent(lane.next().source, _ -> new LinkedHashSet<>()).add(lane);
+    }
   }
 
   private void launch() {
-    while (atNode < WINDOW && !ready.isEmpty()) {
-      Item item = ready.pollFirstEntry().getValue();
-      item.isAtNode = true;
-      atNode++;
-      Duration left =
-          item.event.kind() == Cot.Kind.DELETION
-              ? item.event.lifetime()
-              : Duration.ofMillis(Math.max(1, item.untilMs - nowMs.getAsLong()));
-      var _ =
-          saver
-              .save(item.event, left, item.floor)
-              .whenComplete((_, failure) -> {
-                item.isAtNode = false;
-                atNode--;
-                if (failure == null) {
-                  onSaved(item);
-                } else {
-                  onFailed(item, Objects.requireNonNullElse(failure.getCause(), failure));
-                }
-                launch();
-              });
+    while (isOpen && atNode < WINDOW && !turns.isEmpty()) {
+      Map.Entry<Source, SequencedSet<Lane>> turn = turns.pollFirstEntry();
+      Lane lane = turn.getValue().removeFirst();
+      if (!turn.getValue().isEmpty()) {
+        turns.put(turn.getKey(), turn.getValue());
+      }
+      if (isReady(lane)) {
+        start(lane);
+      }
     }
   }
 
-  private void onSaved(Item item) {
-    if (item.hasWarned) {
-      item.source.tell(nameOf(item.event) + " has now been shared.");
+  private void start(Lane lane) {
+    Pending item = lane.next();
+    if (saver.refusal(item) instanceof String reason) {
+      close(item, "was not shared: " + reason + ".");
+      remove(lane, item);
+      saver.onEnded(item);
+      offer(lane);
+      return;
     }
-    remove(item);
+    lane.atNode = item;
+    int places = lane.isChat() ? 0 : 1;
+    atNode += places;
+    var _ =
+        saver
+            .save(
+                item, Duration.ofMillis(Math.max(1, item.untilMs - nowMs.getAsLong())), lane.items)
+            .whenComplete((_, failure) -> {
+              lane.atNode = null;
+              atNode -= places;
+              if (failure == null) {
+                onSaved(lane, item);
+              } else {
+                onFailed(lane, Objects.requireNonNullElse(failure.getCause(), failure));
+              }
+              launch();
+            });
+    item.mayBeSaved = true;
   }
 
-  private void onFailed(Item item, Throwable failure) {
-    item.trouble = String.valueOf(failure.getMessage());
-    item.restMs = Math.clamp(2 * item.restMs, FIRST_RETRY_MS, LONGEST_RETRY_MS);
-    item.retryMs = nowMs.getAsLong() + item.restMs;
-    lanes.getOrDefault(laneOf(item.event), List.of()).forEach(each -> each.trouble = item.trouble);
-    item.tried.complete(null);
-  }
-
-  private void giveUp(Item item) {
-    item.source.tell(
-        nameOf(item.event) + " went stale before it could be shared: " + item.trouble + ".");
-    remove(item);
-  }
-
-  private void remove(Item item) {
-    List<Item> same = Objects.requireNonNull(lanes.get(laneOf(item.event)));
-    same.remove(item);
-    ready.remove(item.serial);
-    if (disk != null) {
-      disk.remove(item.serial);
+  private void onSaved(Lane lane, Pending saved) {
+    progressMs = nowMs.getAsLong();
+    lane.restMs = 0;
+    boolean stays = !lane.isChat() && !saved.equals(lane.items.getLast());
+    Map<Source, Pending> lastOfEach = new HashMap<>();
+    for (boolean isAtSaved = false; !isAtSaved; ) {
+      Pending item = lane.items.getFirst();
+      isAtSaved = item.equals(saved);
+      close(item, item.hasWarned ? "has now been shared." : "");
+      lastOfEach.put(item.source, item);
+      if (!(isAtSaved && stays)) {
+        remove(lane, item);
+      }
     }
-    bytes -= bytesOf(item);
-    if (same.isEmpty()) {
-      lanes.remove(laneOf(item.event));
-    } else if (!same.getFirst().isAtNode) {
-      ready.put(same.getFirst().serial, same.getFirst());
+    if (!lane.isChat()) {
+      lane.items.forEach(later -> lastOfEach.remove(later.source));
+      lastOfEach.values().forEach(saver::onEnded);
     }
-    item.settled.complete(null);
-    item.tried.complete(null);
+    offer(lane);
   }
 
-  /** No marker's uid is empty. */
+  private void onFailed(Lane lane, Throwable failure) {
+    lane.trouble = String.valueOf(failure.getMessage());
+    lane.restMs = Math.clamp(2 * lane.restMs, FIRST_RETRY_MS, LONGEST_RETRY_MS);
+    lane.retryMs = nowMs.getAsLong() + lane.restMs;
+  }
+
+  /** Gives its sender the last word on it, if there is any and it has not had one. */
+  private static void close(Pending item, String words) {
+    if (!item.isClosed && !words.isEmpty()) {
+      item.tell(words);
+    }
+    item.isClosed = true;
+    item.settle();
+  }
+
+  private void remove(Lane lane, Pending item) {
+    lane.items.remove(item);
+    disk.remove(item.serial);
+    bytes.add(item.source, -item.event.bytes());
+    if (lane.items.isEmpty()) {
+      lanes.remove(lane.name);
+    }
+  }
+
   private static String laneOf(Cot event) {
-    return event.kind() == Cot.Kind.CHAT ? "" : event.uid();
-  }
-
-  private static long bytesOf(Item item) {
-    return ITEM_BYTES + (long) item.event.xml().length();
-  }
-
-  private static String nameOf(Cot event) {
-    return switch (event.kind()) {
-      case CHAT -> "Your message";
-      case DELETION -> "Your deletion of " + event.uid();
-      default -> "Your marker " + event.uid();
-    };
+    return event.kind() == Kind.CHAT ? CHAT : event.uid();
   }
 }

@@ -1,5 +1,7 @@
 package harrow.tak;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.StringWriter;
 import java.time.Duration;
 import java.time.Instant;
@@ -25,23 +27,36 @@ final class OwnEvents {
   private OwnEvents() {}
 
   static String pong() {
-    return event("takPong", "t-x-c-t-r", _ -> {});
+    return event(now(), "takPong", "t-x-c-t-r", _ -> {});
   }
 
   static String deletion(String uid) {
-    return event(
-        UUID.randomUUID().toString(),
-        "t-x-d-d",
-        out -> {
-          empty(out, "link", "uid", uid, "relation", "none", "type", "none");
-          empty(out, "__forcedelete");
-        });
+    String xml =
+        event(
+            now(),
+            UUID.randomUUID().toString(),
+            "t-x-d-d",
+            out -> {
+              empty(out, "link", "uid", uid, "relation", "none", "type", "none");
+              empty(out, "__forcedelete");
+            });
+    // The writer leaves these as they are, and a reader would take them for spaces.
+    return xml.replace("\t", "&#9;").replace("\n", "&#10;").replace("\r", "&#13;");
   }
 
   /** A line of chat from the server. Only the connections that are given it see it. */
   static String notice(String text) {
-    String id = UUID.randomUUID().toString();
+    return notice(text, now(), UUID.randomUUID().toString());
+  }
+
+  /** The same words of the same time are the same line, which a client shows only once. */
+  static String notice(String text, Instant at) {
+    return notice(text, at, UUID.nameUUIDFromBytes((at + text).getBytes(UTF_8)).toString());
+  }
+
+  private static String notice(String text, Instant at, String id) {
     return event(
+        at,
         String.join(".", "GeoChat", SERVER, Cot.ALL_CHAT, id),
         "b-t-f",
         out -> {
@@ -63,15 +78,14 @@ final class OwnEvents {
           empty(out, "chatgrp", "id", Cot.ALL_CHAT, "uid0", SERVER, "uid1", Cot.ALL_CHAT);
           out.writeEndElement();
           empty(out, "link", "uid", SERVER, "relation", "p-p", "type", "a-f-G");
-          start(out, "remarks", "source", SERVER, "to", Cot.ALL_CHAT, "time", now().toString());
+          start(out, "remarks", "source", SERVER, "to", Cot.ALL_CHAT, "time", at.toString());
           out.writeCharacters(text);
           out.writeEndElement();
         });
   }
 
-  private static String event(String uid, String type, Detail detail) {
+  private static String event(Instant now, String uid, String type, Detail detail) {
     StringWriter text = new StringWriter();
-    Instant now = now();
     try {
       XMLStreamWriter out = XML.createXMLStreamWriter(text);
       start(out, "event", "version", "2.0", "uid", uid, "type", type, "how", "h-g-i-g-o");

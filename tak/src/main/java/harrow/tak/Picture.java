@@ -3,136 +3,351 @@ package harrow.tak;
 import harrow.tak.Cot.Kind;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What the clients should see: the latest event of each uid, and the chat, in the order of change.
- * Each client reads on from its last revision. So a new one is filled from the start, and a slow
- * one needs no queue and skips only what has been replaced or has expired.
+ * What the clients should see: markers, positions and chat, in the order of change. Each client
+ * reads on from its last revision. So a new one is filled from the start, and a slow one needs no
+ * queue and skips only what has been replaced or has expired.
+ *
+ * <p>A position covers the marker of its uid while it lasts, and never removes it.
  */
 final class Picture {
   /** For positions, and again for chat. Overflow forgets the oldest. The store bounds markers. */
   private static final long MAX_BYTES = 32 << 20;
 
-  /** What an entry takes besides its text. */
-  private static final int ENTRY_BYTES = 256;
+  /** A client may read a marker long after it was written to its connection. */
+  private static final long UNREAD_MS = Duration.ofHours(1).toMillis();
 
-  /** Each line of chat is a subject of its own, whatever its uid. */
-  private record Subject(boolean isChat, String name) {
-    static Subject of(Cot event) {
-      return event.kind() == Kind.CHAT
-          ? new Subject(true, event.xml())
-          : new Subject(false, event.uid());
+  private static final class Entry {
+    final Kind kind;
+    final String uid;
+
+    /** It is null once only a deletion of the server's own making can take its place. */
+    @Nullable Cot event;
+
+    /** The client that is not given it. */
+    Source source;
+
+    long revision;
+    long untilMs;
+
+    /** Until then a client that is slow or away may show an earlier event of its uid. */
+    long riskUntilMs;
+
+    Entry(Kind kind, String uid, @Nullable Cot event, Source source, long untilMs) {
+      this.kind = kind;
+      this.uid = uid;
+      this.event = event;
+      this.source = source;
+      this.untilMs = untilMs;
+      riskUntilMs = untilMs;
+    }
+
+    boolean shows(Cot other) {
+      return event != null && event.xml().equals(other.xml());
+    }
+
+    long bytes() {
+      return event == null ? 0 : event.bytes();
+    }
+
+    /** What a client is given at that time, if anything. */
+    @Nullable Xml xmlAt(long nowMs) {
+      if (event != null && nowMs < (kind == Kind.DELETION ? riskUntilMs : untilMs)) {
+        return event.shown();
+      }
+      return nowMs < riskUntilMs ? new Xml(OwnEvents.deletion(uid)) : null;
     }
   }
 
-  private record Entry(long revision, Cot event, Source source, long untilMs) {}
+  private final Map<String, Entry> markers = new HashMap<>();
 
-  /** The subjects of one kind, oldest first. */
-  private static final class Bounded {
-    final SequencedSet<Subject> subjects = new LinkedHashSet<>();
-    long bytes;
-  }
+  /** These two have the oldest first. Each line of chat stands by itself, whatever its uid. */
+  private final SequencedMap<String, Entry> positions = new LinkedHashMap<>();
 
-  private final Map<Subject, Entry> bySubject = new HashMap<>();
+  private final SequencedMap<Xml, Entry> chat = new LinkedHashMap<>();
+
+  /** The uids that have both a position and a marker. Only the position has a revision. */
+  private final Set<String> covered = new HashSet<>();
+
   private final NavigableMap<Long, Entry> byRevision = new TreeMap<>();
-  private final Map<Kind, Bounded> bounded =
-      Map.of(Kind.POSITION, new Bounded(), Kind.CHAT, new Bounded());
   private final LongSupplier nowMs;
   private final Runnable onChange;
   private long revision;
+  private long positionBytes;
+  private long chatBytes;
+
+  /** The highest revisions of chat that was forgotten before its time, and at its time. */
+  private long evictedChat;
+
+  private long expiredChat;
+  private long evictedUntilMs;
 
   Picture(LongSupplier nowMs, Runnable onChange) {
     this.nowMs = nowMs;
     this.onChange = onChange;
   }
 
-  /** Returns false if it was there already, and then no client is given it again. */
-  boolean show(Cot event, Source source, Duration left) {
-    long untilMs = nowMs.getAsLong() + left.toMillis();
-    if (bySubject.get(Subject.of(event)) instanceof Entry old) {
-      remove(old);
-      if (old.event.equals(event) && isFresh(old)) {
-        add(new Entry(old.revision, event, old.source, untilMs));
-        return false;
-      }
-      // A client that is slow or away must learn of a deletion for as long as it shows the marker.
-      untilMs = event.kind() == Kind.DELETION ? Math.max(untilMs, old.untilMs) : untilMs;
-    }
-    add(new Entry(++revision, event, source, untilMs));
-    onChange.run();
-    return true;
-  }
-
-  /** Has the clients delete a marker whose value is gone, unless it has gone stale by itself. */
-  void withdraw(String uid) {
-    if (bySubject.get(new Subject(false, uid)) instanceof Entry old
-        && old.event.kind() == Kind.MARKER
-        && isFresh(old)) {
-      show(
-          new Cot(Kind.DELETION, uid, Duration.ZERO, OwnEvents.deletion(uid)),
-          Source.ELSEWHERE,
-          Duration.ZERO);
+  /** No client is given a marker or a line of chat again while it is there already. */
+  void show(Cot event, Source source, Duration left) {
+    long now = nowMs.getAsLong();
+    Entry entry = new Entry(event.kind(), event.uid(), event, source, now + left.toMillis());
+    if (event.kind() == Kind.POSITION) {
+      showPosition(entry);
+    } else if (event.kind() == Kind.CHAT) {
+      showChat(event.xml(), entry);
+    } else if (markers.get(event.uid()) instanceof Entry old
+        && old.shows(event)
+        && now < old.untilMs) {
+      old.untilMs = entry.untilMs;
+      old.riskUntilMs = Math.max(old.riskUntilMs, entry.untilMs);
+    } else {
+      showMarker(entry);
     }
   }
 
   /**
-   * Gives what has changed since a revision, but for the reader's own, until {@code take} returns
-   * false. Returns the revision from which to go on.
+   * Has the clients delete a marker, unless it has gone stale by itself.
+   *
+   * @param risk for how long a client may show it, as far as is known elsewhere
    */
-  long read(long after, Source reader, Predicate<String> take) {
-    for (Entry entry : byRevision.tailMap(after, false).values()) {
-      if (!entry.source.equals(reader) && isFresh(entry) && !take.test(entry.event.xml())) {
-        return entry.revision;
+  void withdraw(String uid, Source source, Duration risk) {
+    long now = nowMs.getAsLong();
+    if (markers.get(uid) instanceof Entry old
+        && old.kind == Kind.DELETION
+        && !covered.contains(uid)) {
+      old.riskUntilMs = Math.max(old.riskUntilMs, now + risk.toMillis());
+    } else if (risk.isPositive() || has(uid)) {
+      showMarker(new Entry(Kind.DELETION, uid, null, source, now + risk.toMillis()));
+    }
+  }
+
+  /** Whether that marker is on the map. */
+  boolean has(String uid) {
+    return markers.get(uid) instanceof Entry entry
+        && entry.kind != Kind.DELETION
+        && nowMs.getAsLong() < entry.untilMs;
+  }
+
+  /** For how long a client may still show some version of that marker. */
+  Duration riskOf(String uid) {
+    return Duration.ofMillis(
+        markers.get(uid) instanceof Entry entry
+            ? Math.max(0, entry.riskUntilMs - nowMs.getAsLong())
+            : 0);
+  }
+
+  /** Whether the sender of a change, which was read at that revision, ends with what is here. */
+  boolean agreesWith(Cot change, Source sender, long readAt) {
+    return !(markers.get(change.uid()) instanceof Entry entry)
+        || entry.shows(change)
+        || (entry.kind == Kind.DELETION && change.kind() == Kind.DELETION)
+        || (entry.revision > readAt && !entry.source.equals(sender));
+  }
+
+  private void showMarker(Entry entry) {
+    if (entry.kind == Kind.ALERT) {
+      // Its sender's own copy goes stale in seconds.
+      entry.source = Source.ELSEWHERE;
+    }
+    if (positions.get(entry.uid) instanceof Entry position) {
+      forgetPosition(position);
+      succeed(position, entry);
+    }
+    if (markers.put(entry.uid, entry) instanceof Entry old) {
+      byRevision.remove(old.revision, old);
+      succeed(old, entry);
+    }
+    publish(entry);
+  }
+
+  /**
+   * Nothing shows whether a client had read an event when it sent its own. So once it may have been
+   * given any of that uid, it is given all, its own included.
+   */
+  private static void succeed(Entry old, Entry entry) {
+    entry.source = old.source.equals(entry.source) ? entry.source : Source.ELSEWHERE;
+    entry.riskUntilMs = Math.max(entry.riskUntilMs, old.riskUntilMs);
+  }
+
+  private void showPosition(Entry entry) {
+    if (positions.get(entry.uid) instanceof Entry old) {
+      forgetPosition(old);
+    }
+    if (markers.get(entry.uid) instanceof Entry marker) {
+      byRevision.remove(marker.revision, marker);
+      covered.add(entry.uid);
+    }
+    positions.put(entry.uid, entry);
+    positionBytes += entry.bytes();
+    publish(entry);
+    while (positionBytes > MAX_BYTES) {
+      endPosition(positions.firstEntry().getValue());
+    }
+  }
+
+  private void forgetPosition(Entry position) {
+    positions.remove(position.uid);
+    covered.remove(position.uid);
+    byRevision.remove(position.revision);
+    positionBytes -= position.bytes();
+  }
+
+  private void endPosition(Entry position) {
+    forgetPosition(position);
+    if (markers.get(position.uid) instanceof Entry marker) {
+      marker.source = Source.ELSEWHERE;
+      if (has(marker.uid)) {
+        publish(marker);
+      } else {
+        // Those who have had the position need no deletion of what it replaced.
+        marker.revision = position.revision;
+        byRevision.put(marker.revision, marker);
       }
     }
-    return revision;
+  }
+
+  private void showChat(Xml line, Entry entry) {
+    if (chat.get(line) instanceof Entry old) {
+      old.untilMs = Math.max(old.untilMs, entry.untilMs);
+      return;
+    }
+    entry.riskUntilMs = 0;
+    chat.put(line, entry);
+    chatBytes += entry.bytes();
+    publish(entry);
+    while (chatBytes > MAX_BYTES) {
+      evictedUntilMs = Math.max(evictedUntilMs, chat.firstEntry().getValue().untilMs);
+      evictedChat = forgetChat(chat.firstEntry().getKey());
+    }
+  }
+
+  /** Returns its revision. */
+  private long forgetChat(Xml line) {
+    Entry entry = Objects.requireNonNull(chat.remove(line));
+    byRevision.remove(entry.revision);
+    chatBytes -= entry.bytes();
+    return entry.revision;
+  }
+
+  private void publish(Entry entry) {
+    entry.revision = ++revision;
+    byRevision.put(revision, entry);
+    onChange.run();
   }
 
   long revision() {
     return revision;
   }
 
-  /** Frees the memory of what has expired. */
-  void sweep() {
-    bySubject.values().stream().filter(entry -> !isFresh(entry)).toList().forEach(this::remove);
-  }
-
-  private boolean isFresh(Entry entry) {
-    return entry.untilMs > nowMs.getAsLong();
-  }
-
-  private void add(Entry entry) {
-    Subject subject = Subject.of(entry.event);
-    bySubject.put(subject, entry);
-    byRevision.put(entry.revision, entry);
-    if (bounded.get(entry.event.kind()) instanceof Bounded kind) {
-      kind.subjects.add(subject);
-      kind.bytes += bytesOf(entry);
-      while (kind.bytes > MAX_BYTES
-          && bySubject.get(kind.subjects.getFirst()) instanceof Entry oldest) {
-        remove(oldest);
+  /** Uncovers the markers whose positions have expired. It is called about once a second. */
+  void tick() {
+    long now = nowMs.getAsLong();
+    for (String uid : List.copyOf(covered)) {
+      if (positions.get(uid) instanceof Entry position && position.untilMs <= now) {
+        endPosition(position);
       }
     }
   }
 
-  private void remove(Entry entry) {
-    Subject subject = Subject.of(entry.event);
-    bySubject.remove(subject);
-    byRevision.remove(entry.revision);
-    if (bounded.get(entry.event.kind()) instanceof Bounded kind) {
-      kind.subjects.remove(subject);
-      kind.bytes -= bytesOf(entry);
+  /** Frees the memory of what has expired, and of the connections that have ended. */
+  void sweep() {
+    long now = nowMs.getAsLong();
+    positions.values().stream()
+        .filter(each -> each.untilMs <= now)
+        .toList()
+        .forEach(this::endPosition);
+    for (Xml line : List.copyOf(chat.keySet())) {
+      if (chat.get(line) instanceof Entry entry && entry.untilMs <= now) {
+        expiredChat = Math.max(expiredChat, forgetChat(line));
+      }
     }
+    for (Entry marker : List.copyOf(markers.values())) {
+      marker.event = now < marker.untilMs ? marker.event : null;
+      if (now >= marker.riskUntilMs + UNREAD_MS) {
+        markers.remove(marker.uid);
+        covered.remove(marker.uid);
+        byRevision.remove(marker.revision, marker);
+      }
+    }
+    byRevision
+        .values()
+        .forEach(each -> each.source = each.source.isConnected() ? each.source : Source.ELSEWHERE);
   }
 
-  private static long bytesOf(Entry entry) {
-    return ENTRY_BYTES + (long) entry.event.xml().length();
+  /** One client's place. */
+  final class Reader {
+    private final Source client;
+    private final long joinedAt = revision;
+    private final SequencedSet<String> corrections = new LinkedHashSet<>();
+    private long readTo;
+    private long excusedTo;
+
+    Reader(Source client) {
+      this.client = client;
+    }
+
+    /** See {@link Source#correct}. */
+    void correct(String uid) {
+      if (markers.get(uid) instanceof Entry marker) {
+        marker.source = Source.ELSEWHERE;
+        if (marker.revision <= readTo) {
+          corrections.add(uid);
+        }
+      }
+    }
+
+    boolean isBehind() {
+      return readTo < revision || !corrections.isEmpty();
+    }
+
+    /** Gives what the client lacks, until {@code take} returns false. */
+    void read(Predicate<Xml> take) {
+      long now = nowMs.getAsLong();
+      long lostTo =
+          Math.max(
+              evictedChat > joinedAt || now < evictedUntilMs ? evictedChat : 0,
+              expiredChat > joinedAt ? expiredChat : 0);
+      if (lostTo > Math.max(readTo, excusedTo)) {
+        excusedTo = lostTo;
+        var _ =
+            take.test(
+                new Xml(
+                    OwnEvents.notice(
+                        "Some earlier chat is left out: the server no longer holds it.")));
+      }
+      while (!corrections.isEmpty()) {
+        if (markers.get(corrections.removeFirst()) instanceof Entry marker
+            && marker.xmlAt(now) instanceof Xml xml
+            && !take.test(xml)) {
+          return;
+        }
+      }
+      for (Entry entry : byRevision.tailMap(readTo, false).values()) {
+        readTo = entry.revision;
+        // Chat that came while it was connected is owed however late.
+        long atMs = entry.kind == Kind.CHAT && readTo > joinedAt ? Long.MIN_VALUE : now;
+        if (!entry.source.equals(client)
+            && entry.xmlAt(atMs) instanceof Xml xml
+            && !take.test(xml)) {
+          return;
+        }
+      }
+      readTo = revision;
+    }
   }
 }

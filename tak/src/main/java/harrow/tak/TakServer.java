@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import harrow.crypto.SavedText;
 import harrow.serving.NettyLog;
 import harrow.serving.Port;
+import harrow.serving.Uptime;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -16,18 +17,26 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The running server: a TCP port, one client of the node, and one thread that owns all state. */
 public final class TakServer implements AutoCloseable {
   /** Overflow closes the new one. */
-  private static final int MAX_CLIENTS = 2048;
+  static final int MAX_CLIENTS = 2048;
 
   /** Changes are gathered for so long, since a write for each event and client costs too much. */
   private static final long GATHER_MS = 50;
+
+  /** So many clients' files are synced side by side. */
+  private static final int SYNC_THREADS = 8;
 
   private static final long SWEEP_S = 30;
   private static final Duration FINISH = Duration.ofSeconds(10);
@@ -35,25 +44,22 @@ public final class TakServer implements AutoCloseable {
   private final EventLoopGroup loop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
   private final CompletableFuture<String> failure = new CompletableFuture<>();
   private final Set<Connection> connections = new LinkedHashSet<>();
-  private final Picture picture = new Picture(TakServer::nowMs, this::onChange);
+  private final ExecutorService syncs =
+      Executors.newFixedThreadPool(
+          SYNC_THREADS, Thread.ofPlatform().name("sync").daemon().factory());
   private final NodeLink node;
-  private final SharedMap map;
+  private final Duration keep;
   private final Consumer<String> log;
+  private volatile @Nullable SharedMap map;
   private boolean isGathering;
 
   /** Chat is kept for {@code keep}. The log must never wait. */
   public TakServer(String group, Duration keep, Consumer<String> log) {
+    this.keep = keep;
     this.log = log;
     NettyLog.sendTo(log);
     node = new NodeLink(group, loop, log, failure::complete);
-    map = new SharedMap(picture, node, keep, TakServer::nowMs, log);
-    every(1, map.outbox::tick);
-    every(SWEEP_S, picture::sweep);
     loop.terminationFuture().addListener(_ -> failure.complete("its event loop has ended"));
-  }
-
-  private static long nowMs() {
-    return System.nanoTime() / 1_000_000;
   }
 
   private void every(long seconds, Runnable task) {
@@ -62,46 +68,53 @@ public final class TakServer implements AutoCloseable {
         .addListener(ended -> failure.complete(String.valueOf(ended.cause())));
   }
 
-  /** Joins the group at the node with this socket. It may be tried again if no node is there. */
-  public TakServer join(Path socket) throws IOException, InterruptedException {
-    node.join(socket, map);
-    return this;
-  }
-
   /**
-   * Goes on with what an earlier run had yet to share, which it finds in that directory. It comes
-   * between {@link #join} and {@link #listen}.
+   * Joins the group at the node with this socket, and goes on with what an earlier run has left in
+   * that directory. It may be tried again if no node is there.
    */
-  public void resume(Path directory) throws IOException {
+  public TakServer join(Path socket, Path directory) throws IOException, InterruptedException {
+    node.connect(socket);
+    Unsaved disk;
+    NavigableMap<Long, Unsaved.Held> left;
     try {
+      var machine =
+          new Unsaved.Machine(Uptime.boot(), Uptime::nowMs, System::currentTimeMillis, syncs, loop);
       // Only the device that may have saved a line of chat knows its token.
-      Unsaved disk = Unsaved.open(directory.resolve(node.device()), System::currentTimeMillis, log);
-      loop.terminationFuture().addListener(_ -> disk.close());
-      var found = disk.read();
-      if (!found.isEmpty()) {
-        log.accept("markers or chat that the last run had yet to share: " + found.size());
-      }
-      loop.execute(() ->
-          map.outbox.resume(
-              disk,
-              found,
-              notice ->
-                  log.accept("for a client of the last run: " + notice.replaceAll("\\p{C}", " "))));
+      disk = Unsaved.open(directory.resolve(node.device()), machine, log);
+      left = disk.read();
     } catch (IOException e) {
       throw new IOException(
           "cannot use %s: %s; give --state".formatted(directory, SavedText.reason(e)), e);
     }
+    loop.terminationFuture().addListener(_ -> disk.close());
+    if (!left.isEmpty()) {
+      log.accept("markers or chat that the last run had yet to share: " + left.size());
+    }
+    SharedMap joined =
+        new SharedMap(
+            new Picture(Uptime::nowMs, this::onChange), node, keep, Uptime::nowMs, disk, log);
+    map = joined;
+    node.join(joined);
+    Bookmark bookmark = disk.bookmark();
+    loop.execute(() -> {
+      joined.chat.start(bookmark);
+      joined.outbox.resume(
+          left,
+          notice ->
+              log.accept("for a client of the last run: " + notice.replaceAll("\\p{C}", " ")));
+    });
+    every(1, joined::tick);
+    every(SWEEP_S, joined.picture::sweep);
+    return this;
+  }
+
+  private SharedMap map() {
+    return Objects.requireNonNull(map);
   }
 
   /** Returns the port. */
   public int listen(InetSocketAddress address, Doorway doorway) throws IOException {
-    every(
-        1,
-        () ->
-            doorway
-                .unwelcome()
-                .forEach(
-                    channel -> refuse(channel, "its invitation has been withdrawn or replaced")));
+    every(1, doorway::review);
     return Port.open(
             loop,
             address,
@@ -116,7 +129,7 @@ public final class TakServer implements AutoCloseable {
       refuse(channel, MAX_CLIENTS + " clients are connected already");
       return;
     }
-    Connection connection = new Connection(channel, picture, map, log);
+    Connection connection = new Connection(channel, map(), log);
     connections.add(connection);
     channel.closeFuture().addListener(_ -> connections.remove(connection));
     connection.start();
@@ -148,8 +161,9 @@ public final class TakServer implements AutoCloseable {
 
   /** Gives the node some time to save what waits for it, and tells the senders of the rest. */
   public void finish() throws InterruptedException {
-    long endMs = nowMs() + FINISH.toMillis();
-    while (ask(map.outbox::size) > 0 && nowMs() < endMs) {
+    long endMs = Uptime.nowMs() + FINISH.toMillis();
+    while (ask(() -> map().outbox.size() + (map().chat.isSaved() ? 0 : 1)) > 0
+        && Uptime.nowMs() < endMs) {
       Thread.sleep(GATHER_MS);
     }
     int left = ask(this::abandon);
@@ -159,7 +173,7 @@ public final class TakServer implements AutoCloseable {
   }
 
   private int abandon() {
-    int left = map.outbox.abandon();
+    int left = map().outbox.abandon();
     List.copyOf(connections).forEach(Connection::write);
     return left;
   }
@@ -172,5 +186,6 @@ public final class TakServer implements AutoCloseable {
   public void close() {
     node.close();
     loop.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
+    syncs.shutdown();
   }
 }

@@ -2,118 +2,28 @@ package harrow.tak;
 
 import static harrow.tak.Events.parse;
 import static harrow.tak.Events.xml;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harrow.client.Event;
-import harrow.client.Member;
-import harrow.client.Payload;
-import harrow.client.Stamp;
+import harrow.client.Put;
 import harrow.client.StoreEvent;
-import harrow.client.Value;
 import harrow.tak.CotParser.Malformed;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
-import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
-/** The races that real nodes seldom show. The test plays the node. */
-class SharedMapTest implements SharedMap.Group {
-  private static final String OPEN = xml("ford", "a-h-G", "h-e", "open");
-  private static final String CLOSED = xml("ford", "a-h-G", "h-e", "closed");
-  private static final String PING = xml("p", "t-x-c-t", "m-g", "");
-
-  private long nowMs;
-  private final Queue<CompletableFuture<Stamp>> asked = new ArrayDeque<>();
-  private final List<String> log = new ArrayList<>();
-  @TempDir private Path directory;
-  @AutoClose private Unsaved disk;
-  private Picture picture;
-  private SharedMap map;
-  private final Phone ana = new Phone();
-  private final Phone bo = new Phone();
-
-  private final class Phone implements Source {
-    final List<String> notices = new ArrayList<>();
-    long revision;
-
-    @Override
-    public void tell(String notice) {
-      notices.add(notice);
-    }
-
-    void send(String xml) throws Malformed {
-      var _ = map.share(parse(xml), this);
-    }
-
-    List<String> news() {
-      List<String> events = new ArrayList<>();
-      revision = picture.read(revision, this, events::add);
-      return events;
-    }
-  }
-
-  /** A client behind a real {@link Connection}. */
-  private final class Wire {
-    final EmbeddedChannel channel = new EmbeddedChannel();
-
-    Wire() {
-      new Connection(channel, picture, map, _ -> {}).start();
-    }
-
-    Wire send(String xml) {
-      channel.writeInbound(Unpooled.copiedBuffer(xml, UTF_8));
-      return this;
-    }
-
-    String news() {
-      channel.runPendingTasks();
-      StringBuilder text = new StringBuilder();
-      while (channel.readOutbound() instanceof ByteBuf bytes) {
-        text.append(bytes.toString(UTF_8));
-        bytes.release();
-      }
-      return text.toString();
-    }
-  }
-
-  @BeforeEach
-  void start() throws IOException {
-    picture = new Picture(() -> nowMs, () -> {});
-    map = new SharedMap(picture, this, Duration.ofHours(1), () -> nowMs, _ -> {});
-    disk = Unsaved.open(directory, () -> nowMs, log::add);
-    map.outbox.resume(disk, disk.read(), log::add);
-  }
-
-  private void killAndStart() throws IOException {
-    disk.close();
-    asked.clear();
-    start();
-  }
-
+/** The races that real nodes seldom show, between a client's event and its saving. */
+class SharedMapTest extends PlayedGroup {
   @Test
   void aKilledServerSharesWhatItHadReadInItsOrderAndOnlyOnce() throws Malformed, IOException {
     String chat = xml("1", "b-t-f", "h-e", "gö\nnow");
     new Wire().send(OPEN + chat + CLOSED);
     killAndStart();
-    map.on(new StoreEvent.CaughtUp("ops"));
-    for (int stamp = 1; stamp <= 3; stamp++) {
-      asked.remove().complete(new Stamp("" + stamp));
-    }
+    asked.remove().save(1);
+    asked.remove().save(2);
+    assertThat(asked).isEmpty();
     assertThat(bo.news()).containsExactly(chat, CLOSED);
 
     killAndStart();
@@ -121,18 +31,85 @@ class SharedMapTest implements SharedMap.Group {
   }
 
   @Test
-  void whatItHadReadUndoesOnlyChangesThatAreOlder() throws Malformed, IOException {
+  void aChangeBearsTheTimeOfItsReadingAndTheStampThatItSawHoweverLateItIsPut() throws Exception {
+    told(7, CLOSED);
+    pass(5000);
     ana.send(OPEN);
-    killAndStart();
-    told(Stamp.at(Instant.now().minusSeconds(3600)).text(), CLOSED);
-    map.on(new StoreEvent.CaughtUp("ops"));
-    assertThat(asked).hasSize(1);
+    Put.Date date = asked.getFirst().change.date();
+    assertThat(date.atMs()).isEqualTo(5000);
+    assertThat(date.after()).hasValue(stamp(7));
 
+    asked.remove().fail("the node is not running");
+    told(8, CLOSED);
+    pass(3000);
+    assertThat(asked.remove().change.date()).isEqualTo(date);
+
+    wallLeadMs = -3_600_000;
+    killAndStart(value(9, CLOSED, false, 60));
+    assertThat(asked.remove().change.date()).isEqualTo(date);
+  }
+
+  @Test
+  void afterARebootTheWallClockDatesAChangeAndDoesNotExpireIt() throws Exception {
+    ana.send(OPEN);
+    boot = "second";
+    nowMs = 9000;
+    wallLeadMs = 3_600_000;
     killAndStart();
-    told(Stamp.at(Instant.now().plusSeconds(60)).text(), CLOSED);
-    map.on(new StoreEvent.CaughtUp("ops"));
-    assertThat(asked).isEmpty();
-    assertThat(map.outbox.size()).isZero();
+
+    assertThat(asked.getFirst().change.date().atMs()).isEqualTo(-3_600_000);
+    assertThat(asked.getFirst().change.left()).hasSeconds(51);
+  }
+
+  @Test
+  void aChangeNamesTheStampOfTheOneBeforeItEvenAcrossAKill() throws Exception {
+    ana.send(OPEN);
+    ana.send(CLOSED);
+    asked.remove().save(4);
+    assertThat(asked.remove().change.date().after()).hasValue(stamp(4));
+
+    killAndStart(value("hq", "ford", 4, OPEN, false, 60));
+    assertThat(asked.remove().change.date().after()).hasValue(stamp(4));
+
+    killAndStart(value("hq", "ford", 5, OPEN.replace("open", "of a second server"), false, 60));
+    assertThat(asked.remove().change.date().after()).isEmpty();
+  }
+
+  @Test
+  void whatAnEarlierReleaseHasLeftIsShared() throws IOException {
+    try (var files = Files.list(Path.of("src/test/resources/ae18ae94/unsaved"))) {
+      for (Path file : files.toList()) {
+        Files.copy(file, directory.resolve("1").resolve(file.getFileName()));
+      }
+    }
+    nowMs = 100_000;
+    wallLeadMs = 1_799_595_688_206L + 30_000 - nowMs;
+    killAndStart();
+
+    assertThat(asked)
+        .map(each -> each.change)
+        .satisfiesExactly(
+            chat -> assertThat(chat.text()).contains("gö now"),
+            marker -> assertThat(marker.date()).isEqualTo(new Put.Date(70_000, Optional.empty())),
+            alert -> assertThat(alert.left()).isGreaterThan(Duration.ofDays(365)));
+  }
+
+  @Test
+  void aChangeThatWentStaleWhileItWaitedStillRemovesWhatItReplaced() throws Malformed {
+    told(value(1, OPEN, false, 3600));
+    ana.send(CLOSED);
+    asked.remove().fail("the node is not running");
+    pass(60_000);
+
+    assertThat(asked.getFirst().change.text()).isEmpty();
+    assertThat(asked.getFirst().change.left()).hasSeconds(3540);
+    asked.remove().save(2);
+    assertThat(bo.news()).singleElement().asString().contains("t-x-d-d");
+  }
+
+  @Test
+  void pingsThatComeTogetherAreEachAnswered() {
+    assertThat(new Wire().send(PING.repeat(3)).news().split("takPong", -1)).hasSize(4);
   }
 
   @Test
@@ -158,9 +135,9 @@ class SharedMapTest implements SharedMap.Group {
   @Test
   void aSenderThatWasShownARivalGetsItsWinnerBack() throws Malformed {
     ana.send(OPEN);
-    told("1", CLOSED);
+    told(1, CLOSED);
     assertThat(ana.news()).containsExactly(CLOSED);
-    asked.remove().complete(new Stamp("2"));
+    asked.remove().save(2);
 
     assertThat(ana.news()).containsExactly(OPEN);
   }
@@ -168,12 +145,12 @@ class SharedMapTest implements SharedMap.Group {
   @Test
   void aMarkerThatACrashLeftInDoubtIsShownOnceAndNotEchoed() throws Malformed {
     ana.send(OPEN);
-    asked.remove().completeExceptionally(new IOException("the node is not running"));
-    told("1", OPEN);
+    asked.remove().fail("the node is not running");
+    told(1, OPEN);
     assertThat(bo.news()).containsExactly(OPEN);
     map.outbox.retryAll();
-    asked.remove().complete(new Stamp("2"));
-    told("2", OPEN);
+    asked.remove().save(2);
+    told(2, OPEN);
 
     assertThat(bo.news()).isEmpty();
     assertThat(ana.news()).isEmpty();
@@ -183,12 +160,12 @@ class SharedMapTest implements SharedMap.Group {
   void aRetryDoesNotUndoALaterChange() throws Malformed {
     ana.send(OPEN);
     ana.send(CLOSED);
-    asked.remove().completeExceptionally(new IOException("the disk is full"));
+    asked.remove().fail("the disk is full");
     assertThat(asked).isEmpty();
     pass(1000);
-    asked.remove().complete(new Stamp("1"));
-    asked.remove().complete(new Stamp("2"));
-    told("1", OPEN);
+    asked.remove().save(2);
+    assertThat(asked).isEmpty();
+    told(1, OPEN);
 
     assertThat(bo.news()).containsExactly(CLOSED);
   }
@@ -198,11 +175,11 @@ class SharedMapTest implements SharedMap.Group {
     String first = xml("1", "b-t-f", "h-e", "go");
     String second = xml("2", "b-t-f", "h-e", "stop");
     ana.send(first);
-    asked.remove().completeExceptionally(new IOException("the node is not running"));
+    asked.remove().fail("the node is not running");
     ana.send(second);
     map.outbox.retryAll();
-    asked.remove().complete(new Stamp(""));
-    asked.remove().complete(new Stamp(""));
+    asked.remove().save(0);
+    asked.remove().save(0);
 
     assertThat(bo.news()).containsExactly(first, second);
     assertThat(ana.news()).isEmpty();
@@ -211,9 +188,9 @@ class SharedMapTest implements SharedMap.Group {
   @Test
   void aSenderIsToldOfAMarkerThatCannotBeSaved() throws Malformed {
     ana.send(OPEN);
-    asked.remove().completeExceptionally(new IOException("the disk is full"));
+    asked.remove().fail("the disk is full");
     pass(10_000);
-    asked.remove().completeExceptionally(new IOException("the disk is full"));
+    asked.remove().fail("the disk is full");
     pass(50_000);
 
     assertThat(ana.notices)
@@ -226,32 +203,31 @@ class SharedMapTest implements SharedMap.Group {
 
   @Test
   void aDeletionOutwaitsItsOwnStaleTime() throws Malformed {
-    map.on(new StoreEvent.Changed(value("1", OPEN, false, 3600)));
-    String deletion = xml("d", "t-x-d-d", "m-g", "<link uid='ford'/>");
-    ana.send(deletion);
-    asked.remove().completeExceptionally(new IOException("the node is not running"));
+    map.on(new StoreEvent.Changed(value(1, OPEN, false, 3600)));
+    ana.send(DELETION);
+    asked.remove().fail("the node is not running");
     pass(120_000);
-    asked.remove().complete(new Stamp("2"));
-    assertThat(bo.news()).containsExactly(deletion);
+    asked.remove().save(2);
+    assertThat(bo.news()).containsExactly(DELETION);
   }
 
   @Test
   void aPongWaitsUntilEachEarlierEventIsSaved() {
     Wire wire = new Wire().send(OPEN + xml("tent", "a-h-G", "h-e", "") + PING);
-    CompletableFuture<Stamp> ford = asked.remove();
-    asked.remove().complete(new Stamp("1"));
+    Asked ford = asked.remove();
+    asked.remove().save(1);
     assertThat(wire.news()).isEmpty();
     assertThat(new Wire().send(PING).news()).contains("takPong");
 
     wire.send(xml("later", "a-h-G", "h-e", ""));
-    ford.complete(new Stamp("2"));
+    ford.save(2);
     assertThat(wire.news()).contains("takPong");
   }
 
   @Test
   void aPongFollowsTheNoticeOfAnEventThatIsNotSaved() {
     Wire wire = new Wire().send(OPEN + PING);
-    asked.remove().completeExceptionally(new IOException("the disk is full"));
+    asked.remove().fail("the disk is full");
     assertThat(wire.news()).isEmpty();
     pass(10_000);
     assertThat(wire.news()).containsSubsequence("ford is not shared yet", "takPong");
@@ -261,7 +237,7 @@ class SharedMapTest implements SharedMap.Group {
   void aServerThatStopsTellsWhatItHasNotSaved() throws Malformed {
     ana.send(OPEN);
     bo.send(xml("tent", "a-h-G", "h-e", ""));
-    asked.remove().complete(new Stamp("1"));
+    asked.remove().save(1);
     assertThat(map.outbox.abandon()).isOne();
     assertThat(ana.notices).isEmpty();
     assertThat(bo.notices).singleElement().asString().contains("tent may not have been shared");
@@ -272,28 +248,28 @@ class SharedMapTest implements SharedMap.Group {
     Wire wire = new Wire();
     for (int i = 0; i < 100; i++) {
       wire.send(xml("m" + i, "a-h-G", "h-e", ""));
-      asked.remove().completeExceptionally(new IOException("the disk is full"));
+      asked.remove().fail("the disk is full");
     }
-    pass(10_000);
+    pass(2000);
+    pass(8000);
     assertThat(wire.news()).contains("36 notices");
   }
 
   @Test
   void aSlowClientLearnsOfADeletionThatHasGoneStale() {
-    told("1", OPEN);
+    told(1, OPEN);
     bo.news();
-    String deletion = xml("d", "t-x-d-d", "m-g", "<link uid='ford'/>");
-    map.on(new StoreEvent.Changed(value("2", deletion, false, 1)));
+    map.on(new StoreEvent.Changed(value(2, DELETION, false, 1)));
     pass(30_000);
 
-    assertThat(bo.news()).containsExactly(deletion);
+    assertThat(bo.news()).containsExactly(DELETION);
   }
 
   @Test
   void aMarkerThatARevocationVoidsIsDeleted() throws Malformed {
-    told("5", OPEN);
-    map.on(new StoreEvent.Dropped("ops", "tak/ford", new Stamp("5")));
-    map.on(new StoreEvent.Changed(value("5", CLOSED, true, 60)));
+    told(5, OPEN);
+    map.on(new StoreEvent.Dropped("ops", "tak/ford", stamp(5)));
+    map.on(new StoreEvent.Changed(value(5, CLOSED, true, 60)));
 
     assertThat(parse(bo.news().getFirst()).kind()).isEqualTo(Cot.Kind.DELETION);
   }
@@ -316,54 +292,8 @@ class SharedMapTest implements SharedMap.Group {
   void whatAnotherProgramHasAddressedIsNotShown() {
     String address = "<marti><dest callsign='maria'/></marti>";
     heard(xml("unit", "a-f-G", "m-g", address));
-    told("1", xml("ford", "a-h-G", "h-e", address));
+    told(1, xml("ford", "a-h-G", "h-e", address));
 
     assertThat(bo.news()).isEmpty();
-  }
-
-  private void pass(long durationMs) {
-    nowMs += durationMs;
-    map.outbox.tick();
-  }
-
-  private void heard(String xml) {
-    map.on(new Event.Message("ops", "view", 1, new Member("cy", "1"), new Payload.Text(xml)));
-  }
-
-  private void told(String stamp, String xml) {
-    map.on(new StoreEvent.Changed(value(stamp, xml, false, 60)));
-  }
-
-  private static Value value(String stamp, String xml, boolean cleared, int seconds) {
-    return new Value(
-        "ops",
-        "tak/ford",
-        new Stamp(stamp),
-        "cy",
-        cleared,
-        new Payload.Text(xml),
-        Optional.of(Duration.ofSeconds(seconds)));
-  }
-
-  @Override
-  public String device() {
-    return "hq";
-  }
-
-  @Override
-  public CompletableFuture<?> send(String xml) {
-    return new CompletableFuture<>();
-  }
-
-  @Override
-  public CompletableFuture<Stamp> put(String key, String xml, Duration left) {
-    CompletableFuture<Stamp> answer = new CompletableFuture<>();
-    asked.add(answer);
-    return answer;
-  }
-
-  @Override
-  public CompletableFuture<?> keep(String xml, Duration left) {
-    return put("", xml, left);
   }
 }

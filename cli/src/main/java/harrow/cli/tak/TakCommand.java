@@ -82,10 +82,9 @@ public final class TakCommand implements Callable<Integer> {
           () -> {
             Path socket = node.socket();
             users.judgeBy(socket);
-            return server.join(socket);
+            return server.join(socket, state.resolve(group()).resolve("unsaved"));
           },
           log);
-      server.resume(state.resolve(group()).resolve("unsaved"));
       int port = server.listen(address, doorway);
       Runtime.getRuntime().addShutdownHook(new Thread(() -> finish(server, log), "termination"));
       log.println(

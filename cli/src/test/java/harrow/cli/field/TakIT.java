@@ -23,7 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** {@code harrow tak} on real nodes, with npm's node-cot and node-tak as its clients. */
 class TakIT {
   private static final Path SCRIPTS = Field.ROOT.resolve("tak/scripts");
-  private static final String LOCAL = "127.0.0.1:8087";
+  static final String LOCAL = "127.0.0.1:8087";
 
   @BeforeAll
   static void installClients() throws Exception {
@@ -89,7 +89,9 @@ class TakIT {
           .containsExactlyInAnyOrder(
               "slide big", "chat from-valley", "ford closed", "camp new", "chat meanwhile");
       assertThat(scout.out().lines())
+          .as("with its own change of a marker that it had been given")
           .containsExactlyInAnyOrder(
+              "ford closed",
               "ford open",
               "tent up",
               "hq here",
@@ -114,6 +116,7 @@ class TakIT {
       List<String> map =
           List.of(
               "ford closed",
+              "delete tent",
               "depot full",
               "slide big",
               "camp new",
@@ -125,6 +128,29 @@ class TakIT {
               "chat meanwhile");
       map.forEach(newcomer::shows);
       assertThat(newcomer.out().lines()).containsExactlyInAnyOrderElementsOf(map);
+    }
+
+    @Test
+    void aServerThatWasPutOutAsSlowJoinsAgainThoughItsNodeHasRestartedMeanwhile()
+        throws IOException {
+      Job server = serve(field.ana);
+      serve(field.ben);
+      Job near = client(field.ana, LOCAL);
+      field.ana.run("kill -STOP " + server.process().pid());
+      field.ben.run("yes " + "x".repeat(900) + " | head -12000 | harrow pub ops; sleep 2");
+      field.ana.node.process().destroy();
+      field.ana.node.exit();
+      field.ana.startNode();
+      field.ana.run("kill -CONT " + server.process().pid());
+
+      client(field.ben, LOCAL).type("marker ford open\n");
+      near.shows("ford open");
+    }
+
+    /** Replay another history with {@code -Dharrow.tak.seed}. */
+    @Test
+    void severalWritersEndWithOneMapThroughRestartsAndSplits() throws Exception {
+      new TakHistory(field, Long.getLong("harrow.tak.seed", 1)).play(60);
     }
 
     @Test
@@ -141,6 +167,20 @@ class TakIT {
 
       Job maria = client(field.cho, "maria.zip").shows("ford open").type("chat hello\n");
       local.shows("chat hello");
+      field.cho.run(
+          """
+          python3 - <<'END'
+          import socket, ssl, subprocess, zipfile
+          package = zipfile.ZipFile("maria.zip")
+          key = package.read(next(name for name in package.namelist() if name.endswith("client.p12")))
+          subprocess.run("openssl pkcs12 -nodes -passin pass:atakatak -out maria.pem".split(), input=key, check=True)
+          strict = ssl.create_default_context(cafile="maria.pem")
+          strict.verify_flags |= ssl.VERIFY_X509_STRICT
+          strict.load_cert_chain("maria.pem")
+          with strict.wrap_socket(socket.create_connection(("192.168.1.11", 8089)), server_hostname="192.168.1.11") as s:
+              assert s.recv(99)
+          END
+          """);
       field.cho.start("openssl s_client -quiet -connect 192.168.1.11:8089").shows("alert");
       client(field.cho, "192.168.1.11:8089").type("chat stranger\n").shows("closed");
       server.shows("does not use TLS");
@@ -250,11 +290,11 @@ class TakIT {
     }
   }
 
-  private static Job serve(Laptop laptop) {
+  static Job serve(Laptop laptop) {
     return laptop.start("exec harrow tak --group ops").shows("TAK is served");
   }
 
-  private static Job client(Laptop laptop, String target) {
+  static Job client(Laptop laptop, String target) {
     return start(laptop, target).shows("connected");
   }
 

@@ -9,6 +9,7 @@ import harrow.protocol.frame.Frame;
 import harrow.protocol.wire.MalformedException;
 import harrow.protocol.wire.Reader;
 import harrow.security.mesh.Fields;
+import harrow.tak.TakFuzzer;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.nio.file.Files;
@@ -28,7 +29,7 @@ class CorpusTest {
       classes = {
         DatagramFuzzer.class, PacketFuzzer.class, FrameFuzzer.class, MemberFuzzer.class,
         CredentialFuzzer.class, FileFuzzer.class, StateFuzzer.class, SocketFuzzer.class,
-        MqttFuzzer.class, StoreFuzzer.class, RouteFuzzer.class
+        MqttFuzzer.class, StoreFuzzer.class, RouteFuzzer.class, TakFuzzer.class
       })
   void survivesItsCorpus(Class<?> fuzzer) throws Exception {
     Method target = fuzzer.getMethod("fuzzerTestOneInput", byte[].class);

@@ -1,0 +1,11 @@
+# B2372: TAK's positions queued, and silenced their connection
+
+**How it showed.** On a thin uplink they showed over 10 s late, even at their own site. With the node frozen, chat behind 64 of them got no notice.
+
+**Cause.** A connection was not read while 64 of its events were open, positions included.
+
+**Fix.** Positions never stop the reading. Each client's wait for 2 s at most, the latest of each uid, behind a window that shrinks when they do not go out. Markers stop the reading only while the node is saving.
+
+**Test.** `FeedTest`.
+
+**Found by** the model tester of TAK and the archive.

@@ -1,0 +1,40 @@
+package harrow.tak;
+
+import harrow.client.KeptEvent;
+import harrow.client.Put;
+import harrow.client.Stamp;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * The group, as the server uses it. Futures complete, and listeners run, on the server's thread.
+ */
+interface Group {
+  /**
+   * What a key is to hold.
+   *
+   * @param text an event, or nothing for a clearing
+   */
+  record Change(String key, String text, Cot.Kind kind, Duration left, Put.Date date) {}
+
+  /** The name of the node's device. */
+  String device();
+
+  /**
+   * The future completes after this node's own delivery of it, if there is to be one, and says
+   * whether it went out in that time.
+   */
+  CompletableFuture<Boolean> send(Xml position, Duration hold);
+
+  CompletableFuture<Stamp> put(Change change);
+
+  /** The same text is kept only once, however often it is given. */
+  CompletableFuture<?> keep(Xml line, Duration left);
+
+  /** Has the node begin its telling of the values anew. */
+  void watchAgain();
+
+  /** Follows the kept messages after that cursor, until the task that it returns is run. */
+  Runnable follow(String cursor, Consumer<KeptEvent> listener);
+}

@@ -1,0 +1,142 @@
+package harrow.tak;
+
+import static harrow.tak.Events.parse;
+import static harrow.tak.Events.xml;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.client.StoreEvent;
+import harrow.tak.CotParser.Malformed;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Every client ends with the map that the store has. */
+class MirrorTest extends PlayedGroup {
+  private static final String POSITION = xml("ford", "a-f-G", "m-g", "passing");
+
+  @Test
+  void aSenderThatMayNotHaveReadARivalIsGivenItsOwnChangesFromThenOn() throws Malformed {
+    ana.send(OPEN);
+    asked.remove().save(1);
+    assertThat(bo.news()).containsExactly(OPEN);
+
+    bo.send(CLOSED);
+    asked.remove().save(2);
+    assertThat(bo.news()).containsExactly(CLOSED);
+    bo.send(DELETION);
+    asked.remove().save(3);
+    assertThat(bo.news()).containsExactly(DELETION);
+  }
+
+  @Test
+  void aSenderWhoseChangeLosesIsGivenTheWinnerEvenIfThatIsUnchanged() throws Malformed {
+    told(1, OPEN);
+    assertThat(ana.news()).containsExactly(OPEN);
+    ana.send(CLOSED);
+    told(3, OPEN);
+    asked.remove().save(2);
+
+    assertThat(ana.news()).containsExactly(OPEN);
+  }
+
+  @Test
+  void aMarkerThatABrieferOneReplacedIsDeletedForThoseWhoMissedThat() {
+    told(value(1, OPEN, false, 3600));
+    assertThat(ana.news()).isEqualTo(bo.news()).containsExactly(OPEN);
+    told(value(2, CLOSED, false, 3));
+    assertThat(ana.news()).containsExactly(CLOSED);
+    pass(6000);
+
+    assertThat(ana.news()).isEmpty();
+    assertThatItDeletes(bo.news());
+    picture.sweep();
+    assertThatItDeletes(new Phone().news());
+    pass(3_600_000);
+    assertThat(new Phone().news()).isEmpty();
+  }
+
+  @Test
+  void aDeletionStandsInTheStoreForAsLongAsItsMarkerWouldHave() throws Exception {
+    told(value(1, OPEN, false, 3600));
+    for (int stamp = 2; stamp <= 3; stamp++) {
+      ana.send(DELETION);
+      assertThat(asked.getFirst().change.left()).hasSeconds(3600);
+      asked.remove().save(stamp);
+    }
+    pass(600_000);
+    assertThatItDeletes(new Phone().news());
+
+    killAndStart(value(3, "", true, 3000));
+    assertThatItDeletes(ana.news());
+  }
+
+  @Test
+  void aPositionCoversAMarkerOnlyWhileItLasts() {
+    told(value(1, OPEN, false, 3600));
+    heard(POSITION);
+    assertThat(ana.news()).containsExactly(POSITION);
+    pass(60_000);
+
+    assertThat(ana.news()).containsExactly(OPEN);
+    assertThat(new Phone().news()).containsExactly(OPEN);
+  }
+
+  @Test
+  void aDeletionRemovesAPositionToo() {
+    heard(POSITION);
+    told(1, DELETION);
+    assertThat(ana.news()).containsExactly(DELETION);
+  }
+
+  @Test
+  void whatTheNodeHasLostIsUndoneOnceItHasCaughtUp() throws Malformed {
+    String tent = xml("tent", "a-h-G", "h-e", "");
+    String well = xml("well", "a-h-G", "h-e", "");
+    told(5, DELETION);
+    told(value("hq", "tent", 6, tent, false, 60));
+    told(value("cy", "well", 7, well, false, 60));
+    ana.news();
+
+    map.on(new StoreEvent.SnapshotBegin("ops"));
+    map.on(new StoreEvent.SnapshotEnd("ops"));
+    told(1, OPEN);
+    told(value("cy", "well", 7, well, false, 60));
+    assertThat(ana.news()).isEmpty();
+
+    map.on(new StoreEvent.CaughtUp("ops"));
+    assertThat(ana.news())
+        .satisfiesExactlyInAnyOrder(
+            each -> assertThat(each).isEqualTo(OPEN),
+            each -> assertThat(each).contains("t-x-d-d", "\"tent\""),
+            each -> assertThat(each).contains("lost the latest changes of 2 markers"));
+  }
+
+  @Test
+  void aFailedDiskIsToldAndItsRecoveryBringsANewSnapshot() {
+    map.on(new StoreEvent.Failed("ops", "the disk is full"));
+    assertThat(ana.news()).singleElement().asString().contains("may be out of date");
+    map.on(new StoreEvent.CaughtUp("ops"));
+    assertThat(watches).isOne();
+  }
+
+  @Test
+  void anAlertOutwaitsItsNodeAndStandsForEverybodyUntilItIsCancelled() throws Malformed {
+    for (String type : List.of("b-a-o-tbl", "b-a-o-can")) {
+      String alert = xml("ana-9-1-1", type, "h-e", "");
+      ana.send(alert);
+      asked.remove().fail("the node is not running");
+      pass(120_000);
+      assertThat(asked.getFirst().change.left()).isGreaterThan(Duration.ofDays(365));
+      asked.remove().save((int) nowMs);
+      pass(Duration.ofDays(1).toMillis());
+
+      assertThat(ana.news())
+          .isEqualTo(new Phone().news())
+          .containsExactly(parse(alert).shown().toString());
+    }
+  }
+
+  private static void assertThatItDeletes(List<String> news) {
+    assertThat(news).singleElement().asString().contains("t-x-d-d", "ford");
+  }
+}
