@@ -14,7 +14,8 @@ bool asksEveryone;       /* it has answered a roll call since it installed that 
 inline beginFarewell() {
   lastView = my.view;
   unconfirmed = current.listed & OTHERS;
-  asksEveryone = (my.phase != OPEN || my.prepared != 0) && WEAKEN != TAGS_AFTER_AN_ANSWER
+  asksEveryone = (my.phase != OPEN || (my.prepared != 0 && WEAKEN != TAGS_AFTER_AN_EARLY_ANSWER)) &&
+                 WEAKEN != TAGS_AFTER_AN_ANSWER
 }
 
 /* V17. Like the answer below, it arrives at once, since a later confirmation only promises less. */

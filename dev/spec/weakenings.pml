@@ -26,6 +26,7 @@
 #define RESEALED_WITHOUT_THE_SEQUENCER 23
 #define EARLY_ANSWER_AS_PROOF          24
 #define TAGS_AFTER_AN_ANSWER           25
+#define TAGS_AFTER_AN_EARLY_ANSWER     26
 #ifndef WEAKEN
 #define WEAKEN                  0
 #endif

@@ -70,6 +70,7 @@ class ModelIT {
     "EARLY,        DECISION_BEFORE_DELIVERY,       neverRepeated",
     "EARLY,        RESEALED_WITHOUT_THE_SEQUENCER, neverRepeated",
     "EARLY_FAREWELLS, EARLY_ANSWER_AS_PROOF,       confirmedLeave",
+    "EARLY_FAREWELLS, TAGS_AFTER_AN_EARLY_ANSWER,  confirmedLeave",
     "RECEIPTS,     TAG_OF_THE_POSITION,         witnessesDeliveredTheSame",
     "RECEIPTS,     TAG_OF_ANY_VIEW,             confirmedIsDelivered",
     "RECEIPTS,     DUPLICATES_CANCEL,           confirmedIsDelivered",

@@ -402,6 +402,7 @@ final class Rekey {
       }
       phase = phase.afterFlush();
       answeredSinceInstall = false;
+      preparation.onInstalled();
       host.onInstalled(views.install(ready));
       handover.onInstalled(flush.attempt(), views.id());
       if (phase instanceof Collecting) {
@@ -541,7 +542,7 @@ final class Rekey {
 
   /** Whether a view that this member has not installed may list it. */
   boolean hasAnsweredSinceInstall() {
-    return answeredSinceInstall;
+    return answeredSinceInstall || preparation.hasAnsweredSinceInstall();
   }
 
   boolean isUnderWay() {

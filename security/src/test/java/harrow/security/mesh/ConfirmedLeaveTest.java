@@ -15,6 +15,7 @@ import harrow.protocol.frame.StreamFrame.Ordered;
 import harrow.protocol.frame.TreeFrame.Absent;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -94,6 +95,38 @@ class ConfirmedLeaveTest {
     sender.freeze(false);
 
     assertTrueEnding(mesh, leaver, sender, laterView);
+  }
+
+  /** B2401: the same for a prepared view, whose early call had stopped nobody. */
+  @Test
+  void norIfTheLeaverHadOnlyAnsweredAnEarlyCall() {
+    Mesh mesh = new Mesh(1, MS).withCrossings(40 * MS).withUplinks(10_000_000);
+    List<Host> hosts = mesh.sites(4, 1, 15 * SECOND);
+    Host leaver = hosts.get(1);
+    Host sender = hosts.get(2);
+    Host lost = hosts.get(3);
+    Runnable talk =
+        () -> {
+          List.of(hosts.getFirst(), leaver, lost).forEach(host -> host.send(GROUP, "chatter"));
+          mesh.runFor(20 * MS);
+        };
+    IntStream.range(0, 100).forEach(_ -> talk.run());
+    new Implant(leaver).tamper((_, frame) -> frame instanceof Install ? List.of() : List.of(frame));
+    mesh.split(List.of(lost));
+    for (int i = 0; i < 150 && sender.count(Counter.VIEWS_PREPARED) == 0; i++) {
+      talk.run();
+    }
+    mesh.await(SECOND, "the prepared view", () -> sender.view(GROUP) != null);
+    assertThat(sender.count(Counter.VIEWS_PREPARED)).isOne();
+    String preparedView = sender.view(GROUP).view();
+
+    // The root's next call is late. The lost member can be asked again, and has stopped.
+    new Implant(sender).tamper((_, frame) -> frame instanceof Call ? List.of() : List.of(frame));
+    mesh.heal();
+    List.of(hosts.getFirst(), sender).forEach(host -> mesh.sever(host, lost));
+    leaver.leave(GROUP);
+
+    assertTrueEnding(mesh, leaver, sender, preparedView);
   }
 
   /** The sender answers the root, and then a rival, for which the leaver has answered too. */
