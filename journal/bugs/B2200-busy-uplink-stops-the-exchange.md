@@ -6,6 +6,6 @@
 
 **Cause.** `Lanes.hasRoom` sent nothing while the budget was full. After congestion the budget counts on half the capacity, so a moderate load read as full for good. Within a neighbour's queue, too, a stream of replies could keep polls and files waiting for ever.
 
-**Fix.** `BackgroundGate` decides for the exchange, the register and credentials (L21), and gives a kind that has waited a share. In a queue, later topics take turns at every fourth piece. A flood gives up about 6% of a full uplink while something waits. The order came after 2 s.
+**Fix.** `BackgroundGate` decides for the exchange, the register and credentials (L21), and gives a kind that has waited a share. In a neighbour's queue, topics share the link by bytes (`TopicQueue`). A flood gives up about 6% of a full uplink while something waits. The order came after 2 s.
 
-**Test.** `BackgroundGateTest`, and the store's hunt with `--busy`.
+**Test.** `BackgroundGateTest`, `TopicQueueTest`, and the store's hunt with `--busy`.

@@ -25,6 +25,9 @@ final class AuthorOrder {
   /** The author is asked again at least this often, since what is awaited may expire there. */
   private static final long LONGEST_GAP_US = 30 * SECOND;
 
+  /** It is also asked in each view that lasts this long. */
+  private static final long CALM_US = 2 * SECOND;
+
   /**
    * One that has expired while it waited stays for this long, so that clients can be told of it.
    */
@@ -32,8 +35,15 @@ final class AuthorOrder {
 
   /** The wait for one author's earlier messages. */
   private static final class Wait {
-    /** The view in which the last of the waiting ones came, or the first without their author. */
-    long sinceView;
+    Search search;
+
+    /** The time of the earliest that has come since the search set its barrier. */
+    long laterFromUs = NEVER;
+
+    /** When it first found that members which had gone might yet come back. */
+    long unsteadyUs = NEVER;
+
+    final Chain chain = new Chain();
 
     boolean wasPresent;
     @Nullable Listing listing;
@@ -58,7 +68,12 @@ final class AuthorOrder {
 
     @Nullable Post post;
     long askUs;
+    long askedIn;
     long gapUs = FIRST_GAP_US;
+
+    Wait(Search search) {
+      this.search = search;
+    }
   }
 
   private final String self;
@@ -121,10 +136,12 @@ final class AuthorOrder {
 
   private Wait await(String author, long patienceUs) {
     long askUs = records.nowUs() + patienceUs;
-    Wait wait = waits.computeIfAbsent(author, _ -> new Wait());
-    wait.askUs = wait.askUs == 0 ? askUs : wait.askUs;
+    Wait wait = waits.computeIfAbsent(author, _ -> new Wait(reach.search()));
+    if (wait.askUs == 0) {
+      wait.askUs = askUs;
+      wait.askedIn = reach.view();
+    }
     wait.awaitsReader = false;
-    wait.sinceView = reach.view();
     stirred.add(author);
     return wait;
   }
@@ -135,6 +152,8 @@ final class AuthorOrder {
     if (waits.containsKey(author) || feed.inFlight.contains(post.seq()) || !follows(feed, post)) {
       Wait wait = await(author, late || post.seq() == 1 ? 0 : FIRST_GAP_US);
       wait.cameLive |= !late;
+      wait.laterFromUs = Math.min(wait.laterFromUs, post.timeUs());
+      wait.chain.add(post, feed.mayFollowLost && post.seq() == 1);
       if (!late && reach.isHung(author)) {
         wait.doubtsHangUntilUs = records.nowUs() + HungDisk.LEASE_US;
       }
@@ -152,12 +171,14 @@ final class AuthorOrder {
       return false;
     }
     if (post.timeUs() > releasedUs(author)) {
-      return post.previousUs() <= releasedUs(author)
+      long previousUs =
+          waits.get(author) instanceof Wait wait ? wait.chain.previousUs(post) : post.previousUs();
+      return previousUs <= releasedUs(author)
           && (isOutOfReach(author) || !overtaken.hasAnyBefore(author, post));
     }
     // It was given up for lost, so it has a holder within reach that may have earlier ones too.
     return !overtaken.hasAnyBefore(author, post)
-        && (post.previousUs() == 0 || hasArrival(post.previousUs()));
+        && (post.previousUs() == 0 || hasArrival(author, post.previousUs()));
   }
 
   private boolean isOutOfReach(String author) {
@@ -166,14 +187,19 @@ final class AuthorOrder {
         && !reach.isPresent(author);
   }
 
-  private boolean hasArrival(long timeUs) {
+  private boolean hasArrival(String author, long timeUs) {
     boolean[] found = {false};
     rows.byTime(
         timeUs - 1,
         Long.MAX_VALUE,
         row -> {
-          found[0] = row.timeUs() == timeUs && row.arrival() != PostStorage.WAITING;
-          return false;
+          // Authors follow one clock, so their messages can have the same time.
+          found[0] =
+              row.timeUs() == timeUs
+                  && row.arrival() != PostStorage.WAITING
+                  && feeds.find(row.feed()) instanceof Feed feed
+                  && feed.author.name().equals(author);
+          return !found[0] && row.timeUs() == timeUs;
         });
     return found[0];
   }
@@ -205,13 +231,42 @@ final class AuthorOrder {
   void onReader() {
     for (Map.Entry<String, Wait> each : List.copyOf(waits.entrySet())) {
       if (each.getValue().awaitsReader) {
-        releaseSome(each.getKey(), each.getValue(), true);
+        releaseSome(each.getKey(), each.getValue(), each.getValue().laterFromUs);
       }
     }
   }
 
-  boolean awaitsMessages() {
-    return waits.values().stream().anyMatch(wait -> !wait.awaitsReader);
+  /** For each author that has waiting messages, a time that none of them is after. */
+  Map<String, Long> lastWaiting() {
+    Map<String, Long> times = new HashMap<>();
+    waits.keySet().forEach(author -> times.put(author, latestUs(author)));
+    return times;
+  }
+
+  /** Whether a message up to its author's time, and no longer in flight, awaits an earlier one. */
+  boolean awaitsAnyUpTo(Map<String, Long> times) {
+    boolean[] found = {false};
+    times.forEach((author, upToUs) -> {
+      if (!found[0] && waits.get(author) instanceof Wait wait && !wait.awaitsReader) {
+        rows.waiting(
+            author,
+            row -> {
+              found[0] =
+                  row.timeUs() <= upToUs
+                      && feeds.find(row.feed()) instanceof Feed feed
+                      && !feed.inFlight.contains(row.seq());
+              return !found[0] && row.timeUs() <= upToUs;
+            });
+      }
+    });
+    return found[0];
+  }
+
+  private long latestUs(String author) {
+    return feeds.of(author).stream()
+        .mapToLong(each -> each.isFile() ? 0 : each.latestUs)
+        .max()
+        .orElse(0);
   }
 
   boolean isWaiting() {
@@ -231,10 +286,14 @@ final class AuthorOrder {
               && listing.omittedAgeMs() != Listing.NONE_OMITTED
               && omissions.mayHaveBelonged(author, records.nowUs() - listing.omittedAgeMs() * MS);
       if (listing != null && listing.whole()) {
-        overtaken.narrow(author, listing, this::hasArrival);
+        narrow(author, listing);
       }
       stirred.add(author);
     }
+  }
+
+  private void narrow(String author, Listing listing) {
+    overtaken.narrow(author, listing, timeUs -> hasArrival(author, timeUs));
   }
 
   /** A message of that feed is no longer in flight. */
@@ -246,7 +305,7 @@ final class AuthorOrder {
   void releaseNow(String author) {
     boolean more = true;
     while (more && waits.get(author) instanceof Wait wait) {
-      more = releaseSome(author, wait, false);
+      more = releaseSome(author, wait, 0);
     }
   }
 
@@ -264,21 +323,13 @@ final class AuthorOrder {
     long nowUs = records.nowUs();
     boolean doubtsHang = nowUs < wait.doubtsHangUntilUs && reach.isHung(author);
     boolean present = !author.equals(self) && (reach.isPresent(author) || doubtsHang);
-    if (present != wait.wasPresent) {
-      wait.wasPresent = present;
-      wait.sinceView = reach.view();
-    }
+    wait.wasPresent = present;
     // A member may never vouch to an outsider, whose wait then ends just before an expiry (H10).
     long endUs = reach.outsiders.areSpent() ? rows.firstDueUsOfWaiting(author) - SECOND : NEVER;
-    boolean hasAll =
-        nowUs >= endUs
-            || (reach.hasAllOf(author, wait.sinceView)
-                && !omissions.awaits(author)
-                && ((present && wait.unlistedUpToUs == 0)
-                    || author.equals(self)
-                    || (reach.isSteady() && !farHolders.mayHave(author))));
+    boolean hasAll = nowUs >= endUs || hasAll(author, wait);
+    long allBeforeUs = nowUs >= endUs ? NEVER : hasAll ? wait.laterFromUs : 0;
     if (hasAll && present && wait.listing != null && !wait.listing.whole()) {
-      overtaken.narrow(author, wait.listing, this::hasArrival);
+      narrow(author, wait.listing);
     }
     boolean givesUp =
         hasAll
@@ -287,11 +338,13 @@ final class AuthorOrder {
             && (wait.cameLive || feeds.of(author).stream().anyMatch(farHolders::isLacking));
     if (givesUp) {
       endUs = rows.firstDueUsOfWaiting(author) - SECOND;
-      hasAll = nowUs >= endUs;
+      allBeforeUs = nowUs >= endUs ? allBeforeUs : 0;
     }
     if ((stirred.remove(author)
-            || (wait.feed != null && wait.post != null && isNext(author, wait, wait.post, hasAll)))
-        && releaseSome(author, wait, hasAll)) {
+            || (wait.feed != null
+                && wait.post != null
+                && isNext(author, wait, wait.post, allBeforeUs)))
+        && releaseSome(author, wait, allBeforeUs)) {
       return nowUs;
     }
     if (givesUp
@@ -303,17 +356,33 @@ final class AuthorOrder {
     if (!present || !(wait.feed instanceof Feed feed) || !(wait.post instanceof Post post)) {
       return endUs > nowUs ? endUs : NEVER;
     }
-    if (nowUs >= wait.askUs) {
-      long latestUs =
-          feeds.of(author).stream()
-              .mapToLong(each -> each.isFile() ? 0 : each.latestUs)
-              .max()
-              .orElse(0);
-      reach.polls.askAuthor(feed, post.seq(), toldUpToUs(author), latestUs);
+    // The question or its answer may have been lost with a neighbour of an earlier view.
+    long againUs = wait.askedIn == reach.view() ? NEVER : reach.enteredUs() + CALM_US;
+    if (nowUs >= Math.min(wait.askUs, againUs)) {
+      wait.gapUs = nowUs < wait.askUs ? Math.min(wait.gapUs, 2 * CALM_US) : wait.gapUs;
+      againUs = NEVER;
+      reach.polls.askAuthor(feed, post.seq(), toldUpToUs(author), latestUs(author));
+      wait.askedIn = reach.view();
       wait.askUs = nowUs + wait.gapUs;
       wait.gapUs = Math.min(2 * wait.gapUs, LONGEST_GAP_US);
     }
-    return Math.min(wait.askUs, doubtsHang ? wait.doubtsHangUntilUs : NEVER);
+    return Math.min(Math.min(wait.askUs, againUs), doubtsHang ? wait.doubtsHangUntilUs : NEVER);
+  }
+
+  /** Whether nobody within reach has more of that author than when the wait's barrier was set. */
+  private boolean hasAll(String author, Wait wait) {
+    boolean needsHolders = !(wait.wasPresent && wait.unlistedUpToUs == 0) && !author.equals(self);
+    if (needsHolders && !reach.isSteady()) {
+      wait.unsteadyUs = Math.min(wait.unsteadyUs, records.nowUs());
+      if (!reach.isSteady(wait.unsteadyUs)) {
+        wait.search = reach.search();
+        return false;
+      }
+    }
+    long barriers = wait.search.barriers();
+    boolean isOver = wait.search.hasAllOf(author);
+    wait.laterFromUs = barriers == wait.search.barriers() ? wait.laterFromUs : NEVER;
+    return isOver && !omissions.awaits(author) && !(needsHolders && farHolders.mayHave(author));
   }
 
   /** No message of that author up to this time is awaited. */
@@ -324,9 +393,10 @@ final class AuthorOrder {
   /**
    * Whether no holder within reach has an earlier message for this node.
    *
-   * @param hasAll whether this node has all that they have offered
+   * @param allBeforeUs this node has all that they have for it before this time
    */
-  private boolean isNext(String author, Wait wait, Post post, boolean hasAll) {
+  private boolean isNext(String author, Wait wait, Post post, long allBeforeUs) {
+    boolean hasAll = wait.chain.firstUs(post) < allBeforeUs;
     if (!hasAuthorsWord(wait, post.timeUs())) {
       return hasAll;
     }
@@ -338,7 +408,7 @@ final class AuthorOrder {
       return hasAll;
     }
     return wait.listing instanceof Listing listing
-        && listing.showsNoneBetween(releasedUs(author), post.timeUs())
+        && listing.showsNoneBetween(releasedUs(author), wait.chain.firstUs(post))
         && ((listing.whole() && !wait.mayBeLeftOut) || hasAll);
   }
 
@@ -348,7 +418,7 @@ final class AuthorOrder {
   }
 
   /** Returns whether it has stopped only to give other work its turn. */
-  private boolean releaseSome(String author, Wait wait, boolean hasAll) {
+  private boolean releaseSome(String author, Wait wait, long allBeforeUs) {
     wait.feed = null;
     wait.post = null;
     int messages = 0;
@@ -365,7 +435,7 @@ final class AuthorOrder {
           return false;
         }
         boolean follows = follows(held.feed(), held.post());
-        if (!follows && !isNext(author, wait, held.post(), hasAll)) {
+        if (!follows && !isNext(author, wait, held.post(), allBeforeUs)) {
           stopAt(held, wait, messages > 0);
           return false;
         }
@@ -403,7 +473,7 @@ final class AuthorOrder {
         wait.listing instanceof Listing listing
             && (overtaken.hasAnyBefore(author, held.post())
                 ? hasProgressed || toldUpToUs(author) >= listing.upToUs()
-                : held.row().timeUs() > listing.upToUs());
+                : wait.chain.firstUs(held.post()) > listing.upToUs());
     if (needsListing) {
       wait.listing = null;
       wait.askUs = records.nowUs() + (hasProgressed ? 0 : FIRST_GAP_US);

@@ -1,23 +1,40 @@
 package harrow.store;
 
+import static harrow.protocol.station.Agenda.SECOND;
+
 import harrow.protocol.api.Bulk;
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Adds up whose records an echo has brought (X6). The tree alone cannot show that: each view may
  * bring members with other records, and a branch may be out of the tree just as the echo passes.
  */
 final class Echo {
-  /** An echo that is more views behind than this does not count, and the next one is awaited. */
-  private static final int MAX_VIEWS = 32;
+  /** An echo of a view that is forgotten does not count, and the next one is awaited. */
+  private static final int LEAST_VIEWS = 32;
+
+  private static final int MAX_VIEWS = 256;
+
+  /** Between those bounds a view is remembered for this long, which a slow echo may take. */
+  private static final long MEMORY_US = 120 * SECOND;
+
+  /** A view that this node has entered. Their numbers rise. */
+  record Past(long number, long id, List<String> members, long enteredUs) {
+    static final Past NONE = new Past(0, 0, List.of(), 0);
+  }
 
   /**
    * Some members of a view, by their places in it, who gave their records in that view or later.
@@ -38,25 +55,122 @@ final class Echo {
   }
 
   private final String self;
+  private final LongSupplier nowUs;
 
   /** This membership's views, the latest last. */
-  private final List<Bulk.View> views = new ArrayList<>();
+  private final List<Past> views = new ArrayList<>();
 
-  Echo(String self) {
+  /** The number of the latest view in which each member gave its records, by whatever way. */
+  private final Map<String, Long> gaveIn = new HashMap<>();
+
+  private Past first = Past.NONE;
+  private Set<String> members = Set.of();
+
+  /** What the neighbours were last heard to have brought. */
+  private List<Sources> heard = List.of();
+
+  Echo(String self, LongSupplier nowUs) {
     this.self = self;
+    this.nowUs = nowUs;
   }
 
   void onView(Bulk.View view) {
-    if (rankOf(view.id()) < 0) {
-      views.add(view);
+    if (rankOf(view.id()) >= 0) {
+      return;
     }
-    if (views.size() > MAX_VIEWS) {
+    views.add(new Past(present().number + 1, view.id(), view.members(), nowUs.getAsLong()));
+    first = views.size() == 1 ? present() : first;
+    members = Set.copyOf(view.members());
+    while (views.size() > MAX_VIEWS
+        || (views.size() > LEAST_VIEWS && views.get(1).enteredUs < nowUs.getAsLong() - MEMORY_US)) {
       views.removeFirst();
     }
+    gaveIn
+        .entrySet()
+        .removeIf(it -> it.getValue() < views.getFirst().number && !members.contains(it.getKey()));
+    count(heard);
   }
 
   void onLeft() {
     views.clear();
+    first = Past.NONE;
+    members = Set.of();
+    onLoss();
+  }
+
+  /** What was given may not be on the disk. */
+  void onLoss() {
+    gaveIn.clear();
+    heard = List.of();
+  }
+
+  Past first() {
+    return first;
+  }
+
+  Past present() {
+    return views.isEmpty() ? Past.NONE : views.getLast();
+  }
+
+  @Nullable Past find(long view) {
+    return rankOf(view) < 0 ? null : views.get(rankOf(view));
+  }
+
+  /** The first that it remembers from that number on, or else the present one. */
+  Past from(long number) {
+    return views.stream().filter(it -> it.number >= number).findFirst().orElse(present());
+  }
+
+  /** The one that was the present one at that time, or else the first that it remembers. */
+  Past at(long timeUs) {
+    return views.reversed().stream()
+        .filter(it -> it.enteredUs <= timeUs)
+        .findFirst()
+        .orElse(from(0));
+  }
+
+  /** Takes what each neighbour has brought. It stands when that neighbour has gone. */
+  void hear(List<Sources> parts) {
+    if (!parts.equals(heard)) {
+      count(parts.stream().filter(part -> !heard.contains(part)).toList());
+      heard = parts;
+    }
+  }
+
+  private void count(List<Sources> parts) {
+    for (Sources part : parts) {
+      if (find(part.view()) instanceof Past view) {
+        namesIn(List.of(part), Sources::members)
+            .forEach(name -> gaveIn.merge(name, view.number, Math::max));
+      }
+    }
+  }
+
+  /** The members of that view that are members still, and have not given their records since. */
+  Stream<String> lacking(Past view) {
+    return view.members.stream()
+        .filter(name -> !name.equals(self) && members.contains(name) && !hasGiven(name, view));
+  }
+
+  /** Whether each of those has said instead that its disk hangs. */
+  boolean lacksOnlyHung(Past view) {
+    List<Sources> recent =
+        heard.stream()
+            .filter(part -> !part.hung().isEmpty())
+            .filter(part -> find(part.view()) instanceof Past its && its.number >= view.number)
+            .toList();
+    return lacking(view).allMatch(namesIn(recent, Sources::hung)::contains);
+  }
+
+  /** The other members of that view that have given their records since. */
+  List<String> givers(Past view) {
+    return view.members.stream()
+        .filter(name -> !name.equals(self) && hasGiven(name, view))
+        .toList();
+  }
+
+  private boolean hasGiven(String member, Past view) {
+    return gaveIn.getOrDefault(member, 0L) >= view.number;
   }
 
   /** Whether they are as of a view of this membership. */
@@ -68,7 +182,7 @@ final class Echo {
   Sources sum(List<Sources> parts) {
     int oldest =
         parts.stream().mapToInt(part -> rankOf(part.view())).reduce(views.size() - 1, Math::min);
-    Bulk.View view = views.get(oldest);
+    Past view = views.get(oldest);
     return new Sources(
         view.id(), placesIn(view, heardIn(parts)), placesIn(view, namesIn(parts, Sources::hung)));
   }
@@ -79,7 +193,7 @@ final class Echo {
         views.getLast().id(), new BitSet(), placesIn(views.getLast(), Set.of(member)));
   }
 
-  private static BitSet placesIn(Bulk.View view, Set<String> names) {
+  private static BitSet placesIn(Past view, Set<String> names) {
     BitSet places = new BitSet();
     IntStream.range(0, names.isEmpty() ? 0 : view.members().size())
         .filter(place -> names.contains(view.members().get(place)))
@@ -87,22 +201,11 @@ final class Echo {
     return places;
   }
 
-  /**
-   * Whether those have, as of that view or a later one, all its members that are members still.
-   *
-   * @param since one that is not of this membership stands for its first
-   * @param orHung whether a member that cannot reach its disk is passed over
-   */
-  boolean covers(List<Sources> parts, long since, boolean orHung) {
-    if (views.isEmpty()) {
-      return false;
-    }
-    int first = Math.max(0, rankOf(since));
-    List<Sources> recent = parts.stream().filter(part -> rankOf(part.view()) >= first).toList();
-    Set<String> awaited = new HashSet<>(views.get(first).members());
-    awaited.removeAll(heardIn(recent));
-    awaited.removeAll(orHung ? namesIn(recent, Sources::hung) : Set.of());
-    return views.getLast().members().stream().noneMatch(awaited::contains);
+  /** Whether those have all the members of the first view that are members still. */
+  boolean covers(List<Sources> parts) {
+    Set<String> given = heardIn(parts.stream().filter(this::counts).toList());
+    return !views.isEmpty()
+        && first.members.stream().filter(members::contains).allMatch(given::contains);
   }
 
   /** Whether all that the latest view has heard from that member is that its disk hangs. */
@@ -121,8 +224,8 @@ final class Echo {
   private Set<String> namesIn(List<Sources> parts, Function<Sources, BitSet> places) {
     Set<String> names = new HashSet<>();
     for (Sources part : parts) {
-      List<String> members = views.get(rankOf(part.view())).members();
-      places.apply(part).get(0, members.size()).stream().mapToObj(members::get).forEach(names::add);
+      List<String> all = views.get(rankOf(part.view())).members();
+      places.apply(part).get(0, all.size()).stream().mapToObj(all::get).forEach(names::add);
     }
     return names;
   }

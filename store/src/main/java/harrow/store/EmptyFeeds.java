@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Forgets feeds whose messages are gone, but none that a device or a reader needs for its gap
@@ -23,6 +24,11 @@ final class EmptyFeeds {
   private final Reach reach;
   private final Records records;
   private long lookUs;
+
+  /** The one that was set at the last look. It serves if the view has yet to give all. */
+  private @Nullable Barrier earlier;
+
+  private long earlierUs;
 
   EmptyFeeds(Posts posts, Reach reach) {
     this.posts = posts;
@@ -80,12 +86,14 @@ final class EmptyFeeds {
         seenUs.put(in.text(), in.id() - epochUs);
       }
     }
-    List<String> here =
-        posts.feeds.entitlement.belonging().present().keySet().stream()
-            .filter(reach::isPresent)
-            .toList();
-    if (!here.isEmpty() && reach.hasGathered(reach.view())) {
-      here.forEach(name -> seenUs.put(name, nowUs));
+    Barrier now = reach.barrier();
+    Barrier passed =
+        now.hasPassed() ? now : earlier != null && earlier.hasPassed() ? earlier : null;
+    long passedUs = now.equals(passed) ? nowUs : earlierUs;
+    earlier = now;
+    earlierUs = nowUs;
+    if (passed != null && !passed.givers().isEmpty()) {
+      passed.givers().forEach(name -> seenUs.put(name, passedUs));
       Writer out = new Writer(32 * seenUs.size());
       seenUs.forEach((name, atUs) -> out.text(name).id(atUs + epochUs));
       records.shelf.putNote(NoteKinds.LAST_SEEN, 0, out.toBytes());

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 final class Exchange {
   /**
    * An echo waits for all that lies beyond, which in a ring, or behind a member that withholds its
-   * part, is for ever. So in a view that has lasted this long, a node passes on what it has so far.
+   * part, is for ever. So once a neighbour has awaited a view's echo for this long, it is given
+   * what there is so far, whether or not that view has lasted.
    */
   private static final long ECHO_US = 10 * SECOND;
 
@@ -43,7 +44,7 @@ final class Exchange {
    */
   private final List<Partner> partners = new ArrayList<>();
 
-  private final Echo echo;
+  final Echo echo;
   private final SecondEcho second;
 
   /**
@@ -57,7 +58,7 @@ final class Exchange {
 
   private final Detours detours;
   private final Map<Partner, Partial> partials = new HashMap<>();
-  private long partialsUs = NEVER;
+  private long epoch;
   private boolean hasHadDamage;
   private Gathered gathered = Gathered.NOTHING;
   private @Nullable List<Long> fingerprints;
@@ -66,20 +67,22 @@ final class Exchange {
     this.kept = kept;
     this.context = context;
     this.records = records;
-    echo = new Echo(context.identity().name());
+    echo = new Echo(context.identity().name(), records::nowUs);
     second = new SecondEcho(context.identity().name(), partners);
     detours = new Detours(context, records, partners);
   }
 
-  /** How much this membership has had from all the others. It never goes back. */
+  /** It changes when the membership ends, and when the disk may have lost what it was given. */
+  long epoch() {
+    return epoch;
+  }
+
+  /** How much this membership has had from its first view. Only a loss takes it back. */
   Gathered gathered() {
     return gathered;
   }
 
   void onNeighbours(Bulk.View view, List<Neighbour> neighbours) {
-    if (view.id() != this.view.id()) {
-      partialsUs = records.nowUs() + ECHO_US;
-    }
     this.view = view;
     echo.onView(view);
     second.onView(view);
@@ -91,7 +94,7 @@ final class Exchange {
     }
     for (Neighbour neighbour : neighbours) {
       if (partners.stream().noneMatch(partner -> partner.neighbour.equals(neighbour))) {
-        partners.add(new Partner(context, records, kept.get(), neighbour));
+        partners.add(new Partner(context, records, kept.get(), neighbour, echo.present().number()));
       }
     }
     partners.sort(
@@ -107,7 +110,7 @@ final class Exchange {
     sums.clear();
     partials.clear();
     detours.onLeft();
-    partialsUs = NEVER;
+    epoch++;
     gathered = Gathered.NOTHING;
   }
 
@@ -137,8 +140,9 @@ final class Exchange {
 
   /** The disk has failed, so nothing that was gathered counts until it has been compared again. */
   void onLoss() {
-    fetchAgain();
-    partners.forEach(Partner::forgetSources);
+    partners.forEach(Partner::onLoss);
+    echo.onLoss();
+    epoch++;
     gathered = gathered == Gathered.RECORDS ? Gathered.CLOCKS : gathered;
   }
 
@@ -181,17 +185,20 @@ final class Exchange {
     }
     detours.review(kept.get(), view, failing);
     second.hearAskers();
-    if (gathered != Gathered.RECORDS) {
-      Gathered here = gatheredHere(false);
-      boolean isTooOld =
-          here == Gathered.RECORDS && !second.isDone(echo, sourcesOf(partners.stream()));
-      gathered = higher(gathered, isTooOld ? Gathered.CLOCKS : here);
+    echo.hear(sourcesOf(partners.stream()));
+    if (gathered == Gathered.NOTHING && leastOf(partners.stream()) != Gathered.NOTHING) {
+      gathered = Gathered.CLOCKS;
+    }
+    if (gathered == Gathered.CLOCKS
+        && echo.lacking(echo.first()).findAny().isEmpty()
+        && leastOf(partners.stream().filter(this::isOfFirstView)) == Gathered.RECORDS
+        && second.isDone(echo, sourcesOf(partners.stream()))) {
+      gathered = Gathered.RECORDS;
     }
     for (Partner partner : partners) {
       nextUs = Math.min(nextUs, offer(partner, failing));
     }
-    return Math.min(
-        Math.min(nextUs, detours.dueUs()), records.nowUs() < partialsUs ? partialsUs : NEVER);
+    return Math.min(nextUs, detours.dueUs());
   }
 
   private long offer(Partner partner, boolean failing) {
@@ -205,9 +212,10 @@ final class Exchange {
                 && !view.branches().contains(name)
                 && !detours.isHub(name)
                 && partners.stream().noneMatch(Partner::isFailing));
+    long partialsUs = echo.from(partner.awaitsEchoOf).enteredUs() + ECHO_US;
     boolean waits = !endsEcho && records.nowUs() < partialsUs;
     Echo.Sources sum = endsEcho ? alone() : sourcesBeyond(partner, waits);
-    long nextUs = NEVER;
+    long nextUs = waits ? partialsUs : NEVER;
     if (!endsEcho && !waits) {
       Partial last = partials.getOrDefault(partner, new Partial(Echo.Sources.NONE, 0));
       if (!sum.equals(last.sum) && records.nowUs() < last.untilUs) {
@@ -217,6 +225,10 @@ final class Exchange {
         partials.put(partner, new Partial(sum, records.nowUs() + PARTIAL_GAP_US));
       }
     }
+    Gathered beyond = waits ? gatheredBeyond(partner) : Gathered.RECORDS;
+    if (beyond == Gathered.RECORDS && echo.find(sum.view()) instanceof Echo.Past summed) {
+      partner.awaitsEchoOf = Math.max(partner.awaitsEchoOf, summed.number() + 1);
+    }
     SecondEcho.Round round = second.sum(endsEcho ? Stream.empty() : others(partner));
     if (second.isNews(round, partner, sum, waits)) {
       nextUs = Math.min(nextUs, partner.propose(round));
@@ -225,7 +237,7 @@ final class Exchange {
         nextUs,
         partner.offer(
             detours.includes(name) ? Topic.DETOUR : Topic.OFFER,
-            waits ? gatheredBeyond(partner) : Gathered.RECORDS,
+            beyond,
             sum,
             failing,
             failing ? detours.inPlaceOfThisNode(partner) : List.of(),
@@ -262,36 +274,13 @@ final class Exchange {
     }
   }
 
-  /**
-   * Whether all has been gathered from the present neighbours, and not merely from earlier ones.
-   */
-  boolean isInStep() {
-    return gatheredHere(true) == Gathered.RECORDS && hasPulledAll();
-  }
-
-  /** Whether all that this node lacks is what lies on other members' disks that hang. */
-  boolean awaitsOnlyHungDisks() {
-    return gathered != Gathered.RECORDS
-        && gatheredHere(false) != Gathered.RECORDS
-        && gatheredHere(true) == Gathered.RECORDS;
-  }
-
   boolean hasPulledAll() {
     return partners.stream().allMatch(Partner::hasNoMoreToGive);
   }
 
-  /**
-   * Whether this node has all but the files that the members within its reach held in that view, or
-   * a later one.
-   */
-  boolean hasAllSince(long viewId) {
-    return !mayBringMessages()
-        && detours.areMade()
-        && echo.covers(sourcesOf(partners.stream()), viewId, true);
-  }
-
-  boolean mayBringMessages() {
-    return partners.stream().anyMatch(Partner::mayBringMessages);
+  /** Whether that view's echo has come, and each way around a member has been made (X7, H5). */
+  boolean hasEchoOf(Echo.Past past) {
+    return !hasCompany() || (detours.areMade() && echo.lacksOnlyHung(past));
   }
 
   /** Whether the group's clock has followed those of other members, and of all beyond them. */
@@ -316,12 +305,8 @@ final class Exchange {
     return !partners.isEmpty();
   }
 
-  /** What this node has by the echo. No wait stands in for a member's word. */
-  private Gathered gatheredHere(boolean orHung) {
-    Gathered least = leastOf(partners.stream());
-    return least != Gathered.RECORDS || echo.covers(sourcesOf(partners.stream()), 0, orHung)
-        ? least
-        : Gathered.CLOCKS;
+  private boolean isOfFirstView(Partner partner) {
+    return partner.metIn == echo.first().number();
   }
 
   private List<Echo.Sources> sourcesOf(Stream<Partner> some) {
@@ -338,9 +323,12 @@ final class Exchange {
         leastOf(others(receiver)), gathered == Gathered.RECORDS ? Gathered.CLOCKS : gathered);
   }
 
-  /** One that no longer {@code waits} leaves out whatever is not of the present view. */
+  /** One that no longer {@code waits} leaves out whatever is older than it has waited. */
   private Echo.Sources sourcesBeyond(Partner receiver, boolean waits) {
-    Predicate<Echo.Sources> wanted = part -> waits || part.view() == view.id();
+    long oldest = echo.at(records.nowUs() - ECHO_US).number();
+    Predicate<Echo.Sources> wanted =
+        part ->
+            waits || (echo.find(part.view()) instanceof Echo.Past its && its.number() >= oldest);
     List<Echo.Sources> latest =
         sourcesOf(partners.stream()).stream()
             .map(part -> wanted.test(part) ? part : Echo.Sources.NONE)

@@ -28,6 +28,9 @@ final class FarHolders {
     long view;
     long askUs;
     long endUs;
+
+    /** Since when nobody has been left to ask. */
+    long answeredUs = NEVER;
   }
 
   private final Posts posts;
@@ -60,7 +63,9 @@ final class FarHolders {
       return false;
     }
     long nowUs = posts.records.nowUs();
-    open.values().removeIf(each -> each.view != reach.view());
+    // Answers are void in a later view, but must stand for long enough to be acted on.
+    open.values()
+        .removeIf(each -> each.view != reach.view() && each.answeredUs <= nowUs - ASK_GAP_US);
     Question question = open.computeIfAbsent(feed.id, _ -> new Question());
     if (question.endUs == 0) {
       question.view = reach.view();
@@ -73,11 +78,12 @@ final class FarHolders {
                 && entitlement.admits(feed, member)
                 && reach.isPresent(member);
     if (nowUs >= question.endUs || members.stream().noneMatch(mayHold)) {
+      question.answeredUs = Math.min(question.answeredUs, nowUs);
       return false;
     }
     if (nowUs >= question.askUs) {
       question.askUs = nowUs + ASK_GAP_US;
-      var _ = reach.polls.ask(feed.id, firstLacking(feed), mayHold);
+      reach.polls.askHolders(feed.id, firstLacking(feed), mayHold);
     }
     dueUs = Math.min(dueUs, Math.min(question.askUs, question.endUs));
     return true;

@@ -210,7 +210,7 @@ final class FeedIntake {
           Math.max(longestUs, isGone ? posts.timeOff.leftUs(each.post, each.leftUs) : each.leftUs);
       if (!feed.had.contains(each.post.seq())) {
         effect =
-            posts.merge(feed, each.post, longestUs, each.freshUntilUs, true)
+            posts.merge(feed, each.post, longestUs - slack.queuedUs(), each.freshUntilUs, true)
                 ? Effect.GAIN
                 : refuse(feed);
       }

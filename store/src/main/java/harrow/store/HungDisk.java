@@ -59,7 +59,7 @@ public final class HungDisk {
 
   /** Answers the piece if it asks this device for its listing. It takes any bytes at all. */
   public void declineListing(String self, long neighbour, byte[] piece) {
-    if (!Piece.isOf(Piece.Topic.POLL, piece)) {
+    if (!Piece.isOf(Piece.Topic.PRESSING_POLL, piece)) {
       return;
     }
     try {
@@ -70,7 +70,10 @@ public final class HungDisk {
           && !question.isOfAge()) {
         byte[] answer = new Writer(Long.BYTES).id(poll.id()).toBytes();
         outputs.send(
-            group, neighbour, Piece.Topic.ANSWER.code(), Piece.cut(Piece.Topic.ANSWER, 0, answer));
+            group,
+            neighbour,
+            Piece.Topic.PRESSING_ANSWER.code(),
+            Piece.cut(Piece.Topic.PRESSING_ANSWER, 0, answer));
         // An earlier build takes any answer for the end of the hang.
         dueUs = 0;
       }
@@ -81,7 +84,7 @@ public final class HungDisk {
 
   /** Whether it is an answer without a listing, which is no sign of a disk that works. */
   static boolean mayHaveSent(Piece piece) {
-    return piece.topic() == Piece.Topic.ANSWER && piece.bytes().length == Long.BYTES;
+    return piece.topic() == Piece.Topic.PRESSING_ANSWER && piece.bytes().length == Long.BYTES;
   }
 
   /** Returns when to look again. */

@@ -217,16 +217,18 @@ public final class Kept {
   void onView() {
     live.recent.reach(RecentlyLive.Place.NONE);
     reach.onView();
+    outsiders.vouching.onChanged();
     recollection.onView();
   }
 
   void onLeft() {
     reach.onLeft();
-    recollection.onView();
+    recollection.onLeft();
   }
 
   void onNeighbours() {
     reach.onNeighbours();
+    polls.onNeighbours();
     if (loaded != null) {
       loaded.receipts.onNeighbours();
     }
@@ -267,7 +269,7 @@ public final class Kept {
       records.clock.follow(context.storage().wallUs() - SECOND);
     }
 
-    long nextUs = Math.min(reach.dueUs(), polls.advance(posts.feeds));
+    long nextUs = polls.advance(posts.feeds);
     nextUs = Math.min(nextUs, Math.min(outsiders.advance(), posts.expireTokens()));
     recovery.advance();
     recollection.advance();
@@ -318,7 +320,7 @@ public final class Kept {
   }
 
   void onRollback() {
-    outsiders.fetchAgain();
+    outsiders.onLoss();
     loaded = null;
     recollection.onRollback();
 

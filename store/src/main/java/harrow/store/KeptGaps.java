@@ -26,8 +26,8 @@ final class KeptGaps {
   private final Posts posts;
   private final Reach reach;
 
-  /** The feeds that may be owed a gap once the members have given all, and since which view. */
-  private final Map<Feed, Long> open = new LinkedHashMap<>();
+  /** The feeds that may be owed a gap once the members have given all, with that wait. */
+  private final Map<Feed, Search> open = new LinkedHashMap<>();
 
   /** For each author, a time after which a message that this run has told was surely sent. */
   private final Map<String, Long> toldSentUs = new HashMap<>();
@@ -58,7 +58,7 @@ final class KeptGaps {
 
   /** Some of that feed's messages can no longer be given. */
   void onNews(Feed feed) {
-    open.put(feed, reach.view());
+    open.computeIfAbsent(feed, _ -> reach.search());
   }
 
   /**
@@ -162,7 +162,9 @@ final class KeptGaps {
   void advance() {
     for (Feed feed : List.copyOf(open.keySet())) {
       String author = feed.author.name();
-      if (!posts.order.isWaiting(author) && reach.hasAllOf(author, open.getOrDefault(feed, 0L))) {
+      if (!posts.order.isWaiting(author)
+          && open.get(feed) instanceof Search search
+          && search.hasAllOf(author)) {
         judge(feed, true);
       }
     }

@@ -26,7 +26,12 @@ final class Omissions {
     /** The recipients that have been given their time. None gets it twice, so the wait ends. */
     final Set<String> witnesses = new HashSet<>();
 
+    final Search search;
     long endUs = NEVER;
+
+    Wait(Search search) {
+      this.search = search;
+    }
   }
 
   private final String self;
@@ -45,7 +50,7 @@ final class Omissions {
 
   void onNews(Feed feed) {
     if (feed.extent.lastSeq > feed.extent.judgedSeq && !feed.isFile() && !posts.isListed(feed)) {
-      open.putIfAbsent(feed, new Wait());
+      open.computeIfAbsent(feed, _ -> new Wait(reach.search()));
     }
   }
 
@@ -106,7 +111,7 @@ final class Omissions {
       }
       if (nowUs >= wait.endUs || !(isMissed(feed) || isComing(feed))) {
         judge(feed);
-      } else if (wait.endUs == NEVER && reach.hasGathered(reach.view())) {
+      } else if (wait.endUs == NEVER && wait.search.isOver()) {
         wait.endUs = nowUs + PATIENCE_US;
         wait.witnesses.addAll(recipientsInView(feed));
         askAge(feed);

@@ -10,6 +10,7 @@ import harrow.protocol.bulk.Piece.Topic;
 import harrow.store.Offer.Gathered;
 import harrow.store.kept.FeedHeader;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -20,6 +21,7 @@ final class Outsiders {
   /** Every live message is news to such a device, so a stream of them is offered in batches. */
   private static final long GAP_US = 2 * SECOND;
 
+  final Vouching vouching;
   private final Replicas.Context context;
   private final Records records;
   private final Kept kept;
@@ -33,6 +35,7 @@ final class Outsiders {
     this.context = context;
     this.records = records;
     this.kept = kept;
+    vouching = new Vouching(kept, context.serials());
   }
 
   void onOutsiders(boolean isMember, List<Bulk.Outsider> latest) {
@@ -51,7 +54,7 @@ final class Outsiders {
 
   private void engage(Bulk.Outsider outsider) {
     if (partners.stream().noneMatch(each -> each.neighbour.equals(outsider.neighbour()))) {
-      partners.add(new Partner(context, records, kept, outsider.neighbour()));
+      partners.add(new Partner(context, records, kept, outsider.neighbour(), 0));
     }
   }
 
@@ -78,9 +81,9 @@ final class Outsiders {
     return gives || partners.stream().allMatch(Partner::hasNoMoreToGive);
   }
 
-  /** The same, and none of them awaits any more for this node from the rest of its view. */
-  boolean hasAllOfTheirViews() {
-    return gives || partners.stream().allMatch(Partner::hasGivenAll);
+  /** The members that this node fetches from, if it is the one that is outside. */
+  List<Partner> givers() {
+    return gives ? List.of() : partners;
   }
 
   boolean areSpent() {
@@ -93,11 +96,22 @@ final class Outsiders {
 
   void onChanged() {
     hasNews = true;
+    vouching.onChanged();
+  }
+
+  /** The state that a reply is about to give, for which a later offer will vouch. */
+  long stateToGive() {
+    hasNews |= vouching.isBehind();
+    return vouching.state();
+  }
+
+  void fetchAgain() {
+    partners.forEach(Partner::fetchAgain);
   }
 
   /** What was being fetched may not have been saved. */
-  void fetchAgain() {
-    partners.forEach(Partner::fetchAgain);
+  void onLoss() {
+    partners.forEach(Partner::onLoss);
   }
 
   void onPiece(long neighbour, byte[] bytes) {
@@ -115,13 +129,20 @@ final class Outsiders {
     return switch (topic) {
       case RECEIPT, ASK, FILE_ASK -> gives;
       case OWED, REPLY, FILE_REPLY -> !gives;
-      case OFFER, DETOUR, POLL, ANSWER, HUNG, PARTED, TUNNEL, CLOCK -> false;
+      case OFFER, DETOUR, HUNG, PARTED, TUNNEL, CLOCK -> false;
+      case POLL, ANSWER, PRESSING_POLL, PRESSING_ANSWER -> false;
     };
   }
 
   /** Does what is due, and returns when more will be. */
   long advance() {
     long nextUs = gives && hasNews && !all.isEmpty() ? announce() : NEVER;
+    if (gives && vouching.advance() && vouching.isBehind()) {
+      hasNews = true;
+      nextUs = offerUs;
+    }
+    // Such an offer has a state in place of a view.
+    var vouched = new Echo.Sources(vouching.vouched(), new BitSet(), new BitSet());
     for (Partner partner : partners) {
       if (gives) {
         nextUs = Math.min(nextUs, partner.answer());
@@ -130,8 +151,8 @@ final class Outsiders {
                 nextUs,
                 partner.offer(
                     Topic.OWED,
-                    hasAll() ? Gathered.RECORDS : Gathered.NOTHING,
-                    Echo.Sources.NONE,
+                    vouched.view() > 0 ? Gathered.RECORDS : Gathered.NOTHING,
+                    vouched,
                     false,
                     List.of(),
                     false,
@@ -161,6 +182,9 @@ final class Outsiders {
         engage(each);
       }
     }
+    if (!partners.isEmpty()) {
+      vouching.begin();
+    }
     // A message that has ceased to be in flight changes no fingerprint.
     partners.forEach(Partner::offerAgain);
     return NEVER;
@@ -169,10 +193,6 @@ final class Outsiders {
   private boolean isFor(Feed feed, String outsider) {
     Feeds feeds = kept.posts().feeds;
     return feeds.isOffered(feed, records.nowUs()) && feeds.entitlement.admits(feed, outsider);
-  }
-
-  private boolean hasAll() {
-    return !hasNews && !kept.posts().order.awaitsMessages() && kept.reach.hasAll();
   }
 
   /**

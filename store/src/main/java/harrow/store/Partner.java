@@ -12,7 +12,6 @@ import harrow.protocol.station.Contact;
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
 import harrow.store.Offer.Gathered;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -33,10 +32,30 @@ final class Partner {
   /** A greater leap of the group's clock is passed on at once, before a split can hide it. */
   private static final long CLOCK_JUMP_US = SECOND;
 
+  /**
+   * All that one neighbour had offered at some time.
+   *
+   * @param state what a member must have vouched for, if this node is outside its view (H10)
+   */
+  record Ticket(Partner partner, long comparison, long state) {
+    boolean isRedeemed() {
+      return partner.isHung()
+          || (partner.pulledUpTo >= comparison
+              && (state == 0 || Math.max(partner.pull.vouched, partner.sources.view()) >= state));
+    }
+  }
+
   final Neighbour neighbour;
   final Pull pull;
   final Pull filePull;
   final SecondEcho.Edge second = new SecondEcho.Edge();
+
+  /** The number of the view in which it became a neighbour. */
+  final long metIn;
+
+  /** The number of the first view whose echo it has yet to be offered. */
+  long awaitsEchoOf;
+
   private final Kept kept;
 
   private final Replicas.Context context;
@@ -72,8 +91,21 @@ final class Partner {
 
   private SecondEcho.Round pullingRound = SecondEcho.Round.NONE;
 
-  /** Whether a pull has ended since this node last lost or missed records. */
-  private boolean hasBeenPulled;
+  /** Counts the reasons to compare: each offer, and each time that this node has missed records. */
+  private long comparisons;
+
+  /** That count when the running pull began, and when the last that has ended did. */
+  private long pullingUpTo;
+
+  private long pulledUpTo;
+
+  /** Until a pull has begun with this count and ended, nothing is known of what this node lacks. */
+  private long leastComparison = 1;
+
+  /** Whether the next pulls ask about everything, whatever the offer's fingerprints say. */
+  private boolean owesRefetch;
+
+  private boolean owesFileRefetch;
 
   private Gathered gathered = Gathered.NOTHING;
   private Echo.Sources sources = Echo.Sources.NONE;
@@ -81,7 +113,9 @@ final class Partner {
   private final Responder responder = new Responder();
   private final Responder fileResponder = new Responder();
 
-  Partner(Replicas.Context context, Records records, Kept kept, Neighbour neighbour) {
+  Partner(Replicas.Context context, Records records, Kept kept, Neighbour neighbour, long metIn) {
+    this.metIn = metIn;
+    awaitsEchoOf = metIn;
     this.kept = kept;
     this.context = context;
     this.records = records;
@@ -109,12 +143,17 @@ final class Partner {
    * since a busy neighbour makes the next before the last has been fetched.
    */
   boolean hasNoMoreToGive() {
-    return hasBeenPulled || pull.isDone() || pull.hasFailed() || isHung();
+    return pulledUpTo >= leastComparison
+        || (pull.isDone() && !owesRefetch)
+        || pull.hasFailed()
+        || isHung();
   }
 
-  /** Whether it has said that it has all that its view holds, and has given that (H10). */
-  boolean hasGivenAll() {
-    return isSpent() && pulling != null && pulling.gathered() == Gathered.RECORDS;
+  Ticket ticket() {
+    return new Ticket(
+        this,
+        Math.max(comparisons, leastComparison),
+        kept.outsiders.includes(neighbour) ? Math.max(1, pull.state) : 0);
   }
 
   /** Whether it has given all that it holds itself. */
@@ -144,9 +183,9 @@ final class Partner {
   }
 
   /** Whether it has offered kept messages that have yet to come, or has yet to offer at all. */
-  boolean mayBringMessages() {
+  private boolean mayBringMessages() {
     return !isHung()
-        && (!hasBeenPulled
+        && (pulledUpTo < leastComparison
             || pull.lacksPartOf(Feeds.MESSAGES)
             || (owesComparison && pull.isDone()));
   }
@@ -173,20 +212,24 @@ final class Partner {
     owesOffer = true;
   }
 
-  /** This node has lost or missed records, and the last offer may be too old to show that. */
+  /**
+   * This node has missed records, and the last offer may be too old to show that. The running pull
+   * goes on, since more may be missed before any could end.
+   */
   void fetchAgain() {
-    hasBeenPulled = false;
-    filePull.abandon();
-    pull.abandon();
-    if (heard != null && !heard.fingerprints().isEmpty()) {
-      Arrays.stream(RecordKind.values()).map(RecordKind::range).forEach(pull::add);
-      pull.add(Feeds.MESSAGES);
-      filePull.add(Feeds.FILES);
+    if (heard != null) {
+      leastComparison = ++comparisons;
+      owesComparison = true;
+      owesFileComparison = true;
+      owesRefetch = !heard.fingerprints().isEmpty();
+      owesFileRefetch = owesRefetch;
     }
   }
 
   /** What it gave may not be on the disk. It counts again once the next pull has ended. */
-  void forgetSources() {
+  void onLoss() {
+    abandonPull();
+    fetchAgain();
     sources = Echo.Sources.NONE;
     second.pulled = SecondEcho.Round.NONE;
   }
@@ -201,8 +244,9 @@ final class Partner {
       case PARTED, TUNNEL, CLOCK -> {}
       case RECEIPT -> onReceipt(piece.serial(), new Reader(piece.bytes()));
       case OFFER, DETOUR, OWED -> onOffer(piece.serial(), Offer.read(new Reader(piece.bytes())));
-      case POLL -> kept.polls.onPoll(this, new Reader(piece.bytes()));
-      case ANSWER -> kept.polls.onAnswer(piece.bytes());
+      case POLL -> kept.polls.onPoll(this, new Reader(piece.bytes()), false);
+      case PRESSING_POLL -> kept.polls.onPoll(this, new Reader(piece.bytes()), true);
+      case ANSWER, PRESSING_ANSWER -> kept.polls.onAnswer(piece.bytes());
       case FILE_ASK -> fileResponder.onAsk(piece);
       case FILE_REPLY -> filePull.onReply(piece);
       case ASK -> responder.onAsk(piece);
@@ -230,7 +274,7 @@ final class Partner {
 
   private void abandonPull() {
     pulling = null;
-    hasBeenPulled = false;
+    leastComparison = comparisons + 1;
     filePull.abandon();
     pull.abandon();
   }
@@ -245,7 +289,10 @@ final class Partner {
     }
     if (offer.fingerprints().isEmpty()) {
       abandonPull();
+      owesRefetch = false;
+      owesFileRefetch = false;
     }
+    comparisons++;
     heard = offer;
     second.heard = offer.hasSecond() ? offer.second() : second.heard;
     heardSerial = serial;
@@ -278,17 +325,20 @@ final class Partner {
     noteEndOfPull();
     if (owesFileComparison && heard != null && filePull.isBetweenTurns()) {
       owesFileComparison = false;
-      pullIfOffered(filePull, heard, Feeds.FILES_KIND, ours);
+      pullIfOffered(filePull, heard, Feeds.FILES_KIND, ours, owesFileRefetch);
+      owesFileRefetch = false;
     }
     if (owesMessageComparison && heard != null && pull.keepsMessagesWaiting()) {
       owesMessageComparison = false;
-      pullIfOffered(pull, heard, Feeds.MESSAGES_KIND, ours);
+      pullIfOffered(pull, heard, Feeds.MESSAGES_KIND, ours, owesRefetch);
     }
     if (owesComparison && heard != null && pull.isDone()) {
       owesMessageComparison = false;
       for (int kind = 0; kind < Feeds.FILES_KIND; kind++) {
-        pullIfOffered(pull, heard, kind, ours);
+        pullIfOffered(pull, heard, kind, ours, owesRefetch);
       }
+      owesRefetch = false;
+      pullingUpTo = comparisons;
       owesComparison = false;
       pulling = heard;
       pullingRound = second.heard;
@@ -311,7 +361,7 @@ final class Partner {
       // A second copy over a cheaper way costs less than waiting for a dearer one.
       List<Partner> rivals =
           all.stream()
-              .filter(other -> !other.equals(this))
+              .filter(other -> !other.equals(this) && pull.yieldsTo(pulls.apply(other)))
               .filter(other -> other.neighbour.way().compareTo(neighbour.way()) <= 0)
               .toList();
       byte[] ask =
@@ -325,10 +375,11 @@ final class Partner {
     return pull.dueUs();
   }
 
-  private static void pullIfOffered(Pull into, Offer offer, int kind, Supplier<List<Long>> ours) {
+  private static void pullIfOffered(
+      Pull into, Offer offer, int kind, Supplier<List<Long>> ours, boolean always) {
     long offered = fingerprint(offer.fingerprints(), kind);
-    if (offered != 0 && offered != fingerprint(ours.get(), kind)) {
-      into.add(Range.ofKind(kind));
+    if (always || (offered != 0 && offered != fingerprint(ours.get(), kind))) {
+      into.begin(Range.ofKind(kind));
     }
   }
 
@@ -340,7 +391,7 @@ final class Partner {
     if (!pull.isDone() || pulling == null) {
       return;
     }
-    hasBeenPulled = true;
+    pulledUpTo = pullingUpTo;
     second.pulled = pullingRound;
     if (pulling.gathered() == Gathered.RECORDS) {
       sources = pulling.sources();

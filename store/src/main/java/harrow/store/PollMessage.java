@@ -1,11 +1,15 @@
 package harrow.store;
 
+import harrow.protocol.api.Bulk;
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
 import harrow.store.kept.Digest;
 import harrow.store.kept.Spans;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +25,20 @@ record PollMessage(
   boolean asks(String name, List<String> members) {
     int place = members.indexOf(name);
     return place >= 0 && places.get(place);
+  }
+
+  /** The same poll in another view, given the members of its own. */
+  PollMessage in(Bulk.View other, List<String> members) {
+    if (other.id() == view) {
+      return this;
+    }
+    Set<String> asked =
+        places.get(0, members.size()).stream().mapToObj(members::get).collect(Collectors.toSet());
+    BitSet moved = new BitSet();
+    IntStream.range(0, other.members().size())
+        .filter(place -> asked.contains(other.members().get(place)))
+        .forEach(moved::set);
+    return new PollMessage(id, other.id(), feed, seq, moved, question);
   }
 
   byte[] encode() {

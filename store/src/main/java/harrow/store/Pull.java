@@ -32,7 +32,11 @@ final class Pull {
    */
   private static final long PATIENCE_US = 10 * SECOND;
 
-  private static final long LONGEST_PATIENCE_US = 160 * SECOND;
+  /** All who wait for this neighbour wait so long again if an ask is lost. */
+  private static final long LONGEST_PATIENCE_US = 40 * SECOND;
+
+  /** Files get little of a busy link, and hold nobody up. */
+  private static final long LONGEST_FILE_PATIENCE_US = 160 * SECOND;
 
   /** What a reply brings is passed on at its end, or this often while it lasts. */
   private static final long PASS_ON_US = SECOND;
@@ -71,9 +75,22 @@ final class Pull {
   /** Whether a reply has said {@link Reply#UNSETTLED} since its owner last reset this. */
   boolean wasUnsettled;
 
+  /** For an outsider: the member's latest state that a reply was from ({@link Vouching}). */
+  long state;
+
+  /** The latest of them for which a reply has vouched. */
+  long vouched;
+
+  /** When a reply last brought something new. */
+  long gainedUs;
+
   /** When the other neighbours are told of what is new, unless the reply ends sooner. */
   private long passOnUs = NEVER;
 
+  /** When it was last given work while it had none, and when it last had all. */
+  private long beganUs;
+
+  private long endedUs;
   private long patienceUs = PATIENCE_US;
 
   /** When the open ask is given up, or else when the next may be made. */
@@ -86,7 +103,18 @@ final class Pull {
     intake = new FeedIntake(kept, slack);
   }
 
-  void add(Range range) {
+  /** Adds a range in which an offer differs. */
+  void begin(Range range) {
+    beganUs = isDone() ? records.nowUs() : beganUs;
+    add(range);
+  }
+
+  /** It waits for the other only once, or one that keeps beginning anew would always come first. */
+  boolean yieldsTo(Pull other) {
+    return other.endedUs <= beganUs;
+  }
+
+  private void add(Range range) {
     if (records.refusesValues && RecordKind.VALUE.range().contains(range.from())) {
       return;
     }
@@ -154,7 +182,8 @@ final class Pull {
   }
 
   private void fail() {
-    patienceUs = Math.min(2 * patienceUs, LONGEST_PATIENCE_US);
+    long longestUs = lacksPartOf(Feeds.FILES) ? LONGEST_FILE_PATIENCE_US : LONGEST_PATIENCE_US;
+    patienceUs = Math.min(2 * patienceUs, longestUs);
     endAsk();
   }
 
@@ -246,6 +275,7 @@ final class Pull {
       return;
     }
     dueUs = records.nowUs() + patienceUs;
+    slack.onPiece(records.nowUs() - records.waitedUs());
     try {
       reply.add(piece).forEach(part -> onPart(new Reader(part)));
     } catch (MalformedException e) {
@@ -256,6 +286,7 @@ final class Pull {
       fail();
     } else if (reply.isComplete() || !isAsking()) {
       endAsk();
+      endedUs = isDone() ? records.nowUs() : endedUs;
       patienceUs = PATIENCE_US;
       dueUs = 0;
     }
@@ -281,6 +312,8 @@ final class Pull {
       case Reply.GONE -> note(intake.onGone(in));
       case Reply.SLACK -> slack.read(in);
       case Reply.UNSETTLED -> wasUnsettled = true;
+      case Reply.STATE -> state = in.number();
+      case Reply.VOUCHED -> vouched = state;
       case Reply.DONE -> onDone(query, in.number());
       // A later build may add parts.
       default -> {}
@@ -305,7 +338,7 @@ final class Pull {
   private void onRecord(Query query, Reader in) {
     Credential author = authors.get(in.upTo(authors.size() - 1));
     long ageUs = LiveRecord.readAgeMs(in) * MS;
-    long bornUs = records.nowUs() - records.waitedUs() - ageUs;
+    long bornUs = records.nowUs() - records.waitedUs() - slack.queuedUs() - ageUs;
     SignedRecord record = SignedRecord.read(in);
     long position = records.slotOf(new Held(record, author, bornUs)).position();
     require(query instanceof Query.Fetch && query.range().contains(position), "not asked for");
@@ -373,10 +406,12 @@ final class Pull {
     windows.clear();
     turns.clear();
     owesMessagesATurn = false;
+    vouched = 0;
     dueUs = 0;
   }
 
   private void noteGain(boolean gained) {
+    gainedUs = gained ? records.nowUs() : gainedUs;
     passOnUs = gained ? Math.min(passOnUs, records.nowUs() + PASS_ON_US) : passOnUs;
   }
 

@@ -7,10 +7,13 @@ import static harrow.protocol.station.Agenda.SECOND;
 import harrow.protocol.api.Belonging;
 import harrow.protocol.api.Bulk;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 
-/** Knows whether a holder within reach may still have kept messages that this node lacks (H6). */
+/**
+ * Knows who is within this node's reach, and sets the {@link Barrier}s that wait for them (X15).
+ */
 final class Reach {
   /** By then the neighbours have stored a live message that this node could not. */
   private static final long REFETCH_US = SECOND;
@@ -27,6 +30,14 @@ final class Reach {
   /** A node that is in no view has asked nobody, and members call it only after a while (H10). */
   private static final long CALL_US = 300 * SECOND;
 
+  /**
+   * What this node knew at some time that it had yet to hear or do.
+   *
+   * @param views how many the exchange will have been told of, by {@code viewUs} at the latest
+   * @param refetches how many times it will have asked again for what it had missed
+   */
+  record Backlog(long views, long viewUs, long refetches) {}
+
   final ReceiptPolls polls;
   final Outsiders outsiders;
   private final Records records;
@@ -39,8 +50,13 @@ final class Reach {
   private Set<String> members = Set.of();
   private boolean missed;
   private long refetchUs = NEVER;
+  private long refetches;
+  private long viewId;
+  private long views;
   private long newViewUs;
+  private long joinedUs;
   private long steadyUs;
+  private long lookUs = NEVER;
 
   Reach(
       Records records,
@@ -72,6 +88,12 @@ final class Reach {
 
   void onNeighbours() {
     Set<String> latest = Set.copyOf(exchange.view().members());
+    if (viewId != view()) {
+      viewId = view();
+      views++;
+      newViewUs = 0;
+    }
+    joinedUs = members.isEmpty() ? records.nowUs() : joinedUs;
     // Members that come and go all the time must not put it off for ever.
     if (members.isEmpty() || (!latest.containsAll(members) && isSteady())) {
       steadyUs = records.nowUs() + MERGE_US;
@@ -96,6 +118,7 @@ final class Reach {
       return false;
     }
     refetchUs = NEVER;
+    refetches++;
     missed = false;
     refused.clear();
     return true;
@@ -103,6 +126,11 @@ final class Reach {
 
   long view() {
     return exchange.view().id();
+  }
+
+  /** When the present view began. */
+  long enteredUs() {
+    return exchange.echo.present().enteredUs();
   }
 
   boolean isPresent(String member) {
@@ -118,41 +146,73 @@ final class Reach {
     return records.nowUs() >= steadyUs;
   }
 
-  /** Whether every member has given what it held in that view or a later one. */
-  boolean hasGathered(long sinceView) {
-    return (!exchange.hasCompany() && outsiders.hasAllOfTheirViews())
-        || (exchange.hasAllSince(sinceView)
-            && members.containsAll(belonging.get().present().keySet()));
+  /** The same for one who has awaited that since then, and whom later leavers do not hold up. */
+  boolean isSteady(long sinceUs) {
+    return isSteady()
+        || (!members.isEmpty() && records.nowUs() >= Math.max(sinceUs, joinedUs) + 2 * MERGE_US);
   }
 
-  boolean hasMissed() {
-    return missed;
+  /** For what those within reach hold now. */
+  Barrier barrier() {
+    return new Barrier(this, exchange);
   }
 
-  /**
-   * Whether {@link #hasGathered} holds, and this node has taken all of it that is that author's.
-   */
-  boolean hasAllOf(String author, long sinceView) {
-    return records.nowUs() >= newViewUs
-        && !missed
-        && !refused.contains(author)
-        && hasGathered(sinceView);
+  Search search() {
+    return new Search(this);
+  }
+
+  Backlog backlog() {
+    return new Backlog(views + 1, newViewUs, refetches + (missed ? 1 : 0));
+  }
+
+  /** Whether the exchange is in the view that the node was in then, or in a later one. */
+  boolean knowsView(Backlog backlog) {
+    if (views < backlog.views && records.nowUs() < backlog.viewUs) {
+      lookAgainAt(backlog.viewUs);
+      return false;
+    }
+    return !exchange.isMember() || members.containsAll(belonging.get().present().keySet());
+  }
+
+  boolean hasRefetched(Backlog backlog) {
+    return refetches >= backlog.refetches;
+  }
+
+  /** The neighbours that this node fetches from, in the view or from outside it. */
+  List<Partner> sources() {
+    return exchange.hasCompany() ? exchange.partners() : outsiders.givers();
+  }
+
+  /** When one of them last brought something new. */
+  long gainedUs() {
+    return sources().stream().mapToLong(each -> each.pull.gainedUs).max().orElse(0);
+  }
+
+  boolean hasRefused(String author) {
+    return refused.contains(author);
+  }
+
+  boolean hasRefusedAny() {
+    return !refused.isEmpty();
+  }
+
+  long nowUs() {
+    return records.nowUs();
+  }
+
+  /** Somebody's answer will change at that time, without any news. */
+  void lookAgainAt(long atUs) {
+    lookUs = atUs > records.nowUs() ? Math.min(lookUs, atUs) : lookUs;
   }
 
   boolean mayHaveUnknownFeeds() {
     return missed || exchange.partners().stream().anyMatch(Partner::mayHaveUnknownFeeds);
   }
 
-  /** Whether {@link #hasAllOf} holds for all authors, in the present view. */
-  boolean hasAll() {
-    return refused.isEmpty() && hasAllOf("", view());
-  }
-
-  /** When one of its answers may change without any news. */
-  long dueUs() {
-    long nowUs = records.nowUs();
-    return Math.min(
-        refetchUs,
-        Math.min(newViewUs > nowUs ? newViewUs : NEVER, steadyUs > nowUs ? steadyUs : NEVER));
+  /** When an answer that was given since this was last asked may change without any news. */
+  long takeDueUs() {
+    long dueUs = Math.min(Math.min(refetchUs, lookUs), isSteady() ? NEVER : steadyUs);
+    lookUs = NEVER;
+    return dueUs;
   }
 }

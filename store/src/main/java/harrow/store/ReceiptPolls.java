@@ -11,6 +11,7 @@ import harrow.protocol.wire.Writer;
 import harrow.store.kept.Digest;
 import harrow.store.kept.Receipt;
 import harrow.store.kept.Spans;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -33,8 +34,11 @@ final class ReceiptPolls {
   /** Overflow forgets the oldest, whose answers are then dropped. */
   private static final int MAX_POLLS = 1024;
 
-  /** Each costs a signature, so a neighbour's polls beyond this are dropped. */
+  /** Each costs a signature, so a neighbour's polls of each topic beyond this are dropped. */
   private static final int MAX_POLLS_A_SECOND = 200;
+
+  /** Overflow forgets the oldest, whose asker will ask again. */
+  private static final int MAX_EARLY = 64;
 
   /** It stands where a receipt has the length of its device's name. */
   private static final int LISTING = 0;
@@ -64,6 +68,7 @@ final class ReceiptPolls {
     final long seq;
     final long dueUs;
     int answersLeft;
+    boolean isPressing;
     Listing.@Nullable Question question;
 
     Poll(@Nullable Partner from, Digest feed, long seq, long dueUs, int answersLeft) {
@@ -73,7 +78,15 @@ final class ReceiptPolls {
       this.dueUs = dueUs;
       this.answersLeft = answersLeft;
     }
+
+    void answer(byte[] answer) {
+      if (from != null) {
+        from.send(isPressing ? Piece.Topic.PRESSING_ANSWER : Piece.Topic.ANSWER, 0, answer);
+      }
+    }
   }
+
+  private record Came(Partner from, PollMessage message, boolean isPressing) {}
 
   private final Identity me;
   private final Records records;
@@ -81,7 +94,11 @@ final class ReceiptPolls {
   private final Client client;
   private final SequencedMap<Long, Poll> seen = new LinkedHashMap<>();
   private final Map<Long, Poll> unanswered = new LinkedHashMap<>();
-  private final Map<Partner, Integer> counts = new HashMap<>();
+  private final Map<List<Object>, Integer> counts = new HashMap<>();
+
+  /** Those whose senders are in a view that this node has yet to enter. */
+  private final List<Came> early = new ArrayList<>();
+
   private long countedSinceUs;
 
   ReceiptPolls(Identity me, Records records, Exchange exchange, Client client) {
@@ -97,7 +114,12 @@ final class ReceiptPolls {
 
   /** Asks those members of the view what they have of the feed, and returns how many they are. */
   int ask(Digest feed, long seq, Predicate<String> whom) {
-    return ask(feed, seq, whom, null);
+    return ask(feed, seq, whom, null, false);
+  }
+
+  /** The same for a reader that waits for that message. */
+  void askHolders(Digest feed, long seq, Predicate<String> whom) {
+    var _ = ask(feed, seq, whom, null, true);
   }
 
   /** Asks the author of that message what it has for this node between those times. */
@@ -107,7 +129,8 @@ final class ReceiptPolls {
             feed.id,
             seq,
             feed.author.name()::equals,
-            new Listing.Question(me.name(), afterUs, upToUs));
+            new Listing.Question(me.name(), afterUs, upToUs),
+            true);
   }
 
   /** Asks who knows that message to be older than that. The others do not answer. */
@@ -117,11 +140,16 @@ final class ReceiptPolls {
             feed.id,
             seq,
             name -> !name.equals(me.name()),
-            Listing.Question.ofAge(me.name(), ageUs));
+            Listing.Question.ofAge(me.name(), ageUs),
+            true);
   }
 
   private int ask(
-      Digest feed, long seq, Predicate<String> whom, Listing.@Nullable Question question) {
+      Digest feed,
+      long seq,
+      Predicate<String> whom,
+      Listing.@Nullable Question question,
+      boolean isPressing) {
     List<String> members = exchange.view().members();
     BitSet places = new BitSet();
     IntStream.range(0, members.size())
@@ -131,6 +159,7 @@ final class ReceiptPolls {
     if (asked > 0) {
       Poll poll = new Poll(null, feed, seq, 0, asked);
       poll.question = question;
+      poll.isPressing = isPressing;
       spread(records.shelf.posts().random(), poll, places);
     }
     return asked;
@@ -152,7 +181,11 @@ final class ReceiptPolls {
       onward = poll.question.isOfAge() ? onward : towards(places, onward);
     }
     (asked.size() == places.cardinality() ? asked : onward)
-        .forEach(partner -> partner.send(Piece.Topic.POLL, 0, message.encode()));
+        .forEach(partner ->
+            partner.send(
+                poll.isPressing ? Piece.Topic.PRESSING_POLL : Piece.Topic.POLL,
+                0,
+                message.encode()));
   }
 
   /** Those whose echoes came from one of these members, or else all. */
@@ -165,37 +198,61 @@ final class ReceiptPolls {
     return known.isEmpty() ? all : known;
   }
 
-  void onPoll(Partner from, Reader in) {
-    PollMessage message = PollMessage.read(in);
+  void onPoll(Partner from, Reader in, boolean isPressing) {
+    Came came = new Came(from, PollMessage.read(in), isPressing);
+    if (records.nowUs() - countedSinceUs >= SECOND) {
+      countedSinceUs = records.nowUs();
+      counts.clear();
+    }
+    if (seen.containsKey(came.message.id())
+        || counts.merge(List.of(from, isPressing), 1, Integer::sum) > MAX_POLLS_A_SECOND
+        || take(came)) {
+      return;
+    }
+    early.add(came);
+    if (early.size() > MAX_EARLY) {
+      early.removeFirst();
+    }
+  }
+
+  void onNeighbours() {
+    early.removeIf(each ->
+        seen.containsKey(each.message.id())
+            || !exchange.partners().contains(each.from)
+            || take(each));
+  }
+
+  /** A poll outlasts its view. Returns false if this node knows nothing of that view. */
+  private boolean take(Came came) {
+    if (!(exchange.echo.find(came.message.view()) instanceof Echo.Past its)) {
+      return false;
+    }
+    answerAndSpread(came.from, came.message.in(exchange.view(), its.members()), came.isPressing);
+    return true;
+  }
+
+  private void answerAndSpread(Partner from, PollMessage message, boolean isPressing) {
     long id = message.id();
     BitSet places = message.places();
     long nowUs = records.nowUs();
-    if (nowUs - countedSinceUs >= SECOND) {
-      countedSinceUs = nowUs;
-      counts.clear();
-    }
-    if (message.view() != exchange.view().id()
-        || seen.containsKey(id)
-        || counts.merge(from, 1, Integer::sum) > MAX_POLLS_A_SECOND) {
-      return;
-    }
     Poll poll =
         new Poll(from, message.feed(), message.seq(), nowUs + PATIENCE_US, places.cardinality());
     poll.question = message.question();
+    poll.isPressing = isPressing;
     List<String> members = exchange.view().members();
     if (message.asks(me.name(), members)) {
       places.clear(members.indexOf(me.name()));
       if (poll.question != null && poll.question.isOfAge()) {
         long ageMs = client.ageMsOf(poll.feed, poll.seq);
         if (ageMs * MS > poll.question.afterUs()) {
-          from.send(Piece.Topic.ANSWER, 0, new Writer(16).id(id).u8(AGE).number(ageMs).toBytes());
+          poll.answer(new Writer(16).id(id).u8(AGE).number(ageMs).toBytes());
         }
       } else if (poll.question != null) {
         Writer out = new Writer(128).id(id);
         if (client.answer(poll.question) instanceof Listing listing) {
           listing.write(out.u8(LISTING));
         }
-        from.send(Piece.Topic.ANSWER, 0, out.toBytes());
+        poll.answer(out.toBytes());
       } else {
         unanswered.put(id, poll);
       }
@@ -215,7 +272,7 @@ final class ReceiptPolls {
       } else if (poll.from == null) {
         client.onReceipt(poll.feed, poll.seq, Receipt.read(in));
       } else {
-        poll.from.send(Piece.Topic.ANSWER, 0, answer);
+        poll.answer(answer);
       }
     }
   }
@@ -228,10 +285,10 @@ final class ReceiptPolls {
           Poll poll = each.getValue();
           Spans had = feeds.find(poll.feed) instanceof Feed feed ? feed.had : new Spans();
           boolean due = had.contains(poll.seq) || records.nowUs() >= poll.dueUs;
-          if (due && poll.from != null) {
+          if (due) {
             Writer out = new Writer(128).id(each.getKey());
             Receipt.sign(me, poll.feed, had, poll.seq).write(out);
-            poll.from.send(Piece.Topic.ANSWER, 0, out.toBytes());
+            poll.answer(out.toBytes());
           }
           return due;
         });

@@ -26,6 +26,10 @@ final class Recollection {
   /** Whether the present view has given all that it can. A member may have been elsewhere since. */
   private boolean hasView;
 
+  /** Whether views follow each other too fast for that, and an earlier one has given all. */
+  private boolean isOutpaced;
+
+  private Search search;
   private boolean isUncommitted;
   private long pendingSinceUs = NEVER;
 
@@ -34,10 +38,17 @@ final class Recollection {
     this.exchange = exchange;
     this.reach = reach;
     this.belonging = belonging;
+    search = reach.search();
   }
 
   void onView() {
     hasView = false;
+  }
+
+  void onLeft() {
+    hasView = false;
+    isOutpaced = false;
+    search = reach.search();
   }
 
   void onCommit() {
@@ -54,21 +65,24 @@ final class Recollection {
   void forget() {
     givers.clear();
     hasView = false;
+    isOutpaced = false;
   }
 
   void advance() {
-    if (!hasView && exchange.hasCompany() && reach.hasAllOf(records.self().name(), reach.view())) {
-      hasView = true;
+    String self = records.self().name();
+    if (!hasView && exchange.hasCompany() && search.isOver() && !reach.hasRefused(self)) {
+      hasView = reach.barrier().hasPassed();
+      isOutpaced = !hasView;
       isUncommitted = true;
       pendingSinceUs = NEVER;
-      givers.add(records.self().name());
-      exchange.view().members().stream().filter(reach::isPresent).forEach(givers::add);
+      givers.add(self);
+      givers.addAll(search.barrier().givers());
     }
   }
 
   boolean isPending() {
     advance();
-    if (hasView || isAlone() || haveAllGiven()) {
+    if (hasView || isOutpaced || isAlone() || haveAllGiven()) {
       pendingSinceUs = NEVER;
       return false;
     }

@@ -1,5 +1,7 @@
 package harrow.store;
 
+import org.jspecify.annotations.Nullable;
+
 /** How far this run has learned whether its disk lacks any of its own kept messages (H6). */
 final class Recovery {
   private final Kept kept;
@@ -9,6 +11,7 @@ final class Recovery {
   private boolean hasCaughtUp;
 
   private boolean hasMetOthers;
+  private @Nullable Search search;
 
   Recovery(Kept kept, Exchange exchange) {
     this.kept = kept;
@@ -28,11 +31,13 @@ final class Recovery {
   }
 
   void advance() {
-    Reach reach = kept.reach;
     hasMetOthers |= exchange.hasOffers();
-    hasCaughtUp =
-        hasCaughtUp
-            || (exchange.hasCompany() && !reach.hasMissed() && reach.hasGathered(reach.view()));
+    if (hasCaughtUp || !exchange.hasCompany()) {
+      search = null;
+      return;
+    }
+    search = search == null ? kept.reach.search() : search;
+    hasCaughtUp = search.isOver() && !search.barrier().givers().isEmpty();
   }
 
   Listing answer(Listing.Question question) {

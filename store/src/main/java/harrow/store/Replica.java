@@ -62,17 +62,28 @@ public final class Replica {
    *
    * @param cursor where the next page begins
    * @param last whether no more have arrived so far
-   * @param caughtUp whether all that the neighbours held had arrived before this page was read
+   * @param barrier what the reader gives with its next read, so that its wait is for one past
+   * @param caughtUp whether all that the view held then had arrived before this page was read
    * @param failure why the disk is taking no records at present, or null
    */
   public record Page(
-      List<Value> values, long cursor, boolean last, boolean caughtUp, @Nullable String failure) {}
+      List<Value> values,
+      long cursor,
+      long barrier,
+      boolean last,
+      boolean caughtUp,
+      @Nullable String failure) {}
 
   private final Replicas.Context context;
   private final Records records;
   private final Exchange exchange;
   private final Claims claims;
   private final Kept kept;
+  private final ReadBarriers readers;
+
+  /** What the wills of an earlier run wait for. It is set once there is company. */
+  private @Nullable Barrier inheritance;
+
   private long membership;
   private Gathered reported = Gathered.NOTHING;
   private boolean reportedOthersClocks;
@@ -88,7 +99,6 @@ public final class Replica {
   private long retryUs = NEVER;
   private boolean overflowChanged;
   private boolean recovered;
-  private boolean awaitsHungDisk;
   private long restUs;
   private long restUntilUs;
   private long sweepUs;
@@ -101,6 +111,7 @@ public final class Replica {
     exchange = new Exchange(context, records, this::kept);
     kept = new Kept(context, records, exchange);
     claims = new Claims(records, exchange::announce);
+    readers = new ReadBarriers(kept.reach, context.serials());
   }
 
   public Kept kept() {
@@ -161,9 +172,12 @@ public final class Replica {
    * @param needsCompany whether to wait for one even if no other device is known to belong
    */
   public boolean mayFireInherited(boolean needsCompany) {
-    return exchange.hasCompany()
-        ? failure == null && exchange.isInStep()
-        : !needsCompany && !kept.hasFellows();
+    if (!exchange.hasCompany()) {
+      inheritance = null;
+      return !needsCompany && !kept.hasFellows();
+    }
+    inheritance = inheritance == null ? kept.reach.barrier() : inheritance;
+    return failure == null && inheritance.hasPassed();
   }
 
   /** A will was put alone. See {@link Claims#UNHEARD}. */
@@ -225,6 +239,7 @@ public final class Replica {
     reportedOthersClocks = false;
     exchange.onLeft();
     kept.onLeft();
+    readers.forget();
   }
 
   public void onNeighbours(Bulk.View view, List<Neighbour> neighbours) {
@@ -243,8 +258,19 @@ public final class Replica {
     }
   }
 
-  /** Reads the values that arrived after the cursor, up to about that many bytes. */
+  /** A reader's first read. */
   public Page read(long cursor, long maxBytes) {
+    return read(cursor, maxBytes, 0);
+  }
+
+  /**
+   * Reads the values that arrived after the cursor, up to about that many bytes.
+   *
+   * @param earlier the last page's barrier, or 0 to wait for what the view holds now
+   */
+  public Page read(long cursor, long maxBytes, long earlier) {
+    long barrier = earlier == 0 ? readers.takeNumber() : earlier;
+    boolean isServed = readers.isServed(barrier);
     List<Value> values = new ArrayList<>();
     long[] weight = {0};
     long end =
@@ -258,12 +284,16 @@ public final class Replica {
     return new Page(
         values,
         end,
+        barrier,
         weight[0] < maxBytes,
-        reported == Gathered.RECORDS
+        isServed
+            && reported == Gathered.RECORDS
             && exchange.gathered() == Gathered.RECORDS
             && !records.refusesValues
             && !records.shelf.hasDamaged(),
-        trouble() == null && awaitsHungDisk ? "another member's disk is not answering" : trouble());
+        trouble() == null && !isServed && readers.awaitsHungDisk()
+            ? "another member's disk is not answering"
+            : trouble());
   }
 
   boolean isFailing() {
@@ -322,6 +352,8 @@ public final class Replica {
       nextUs = nowUs;
     }
     nextUs = Math.min(nextUs, reviewOverflow(nowUs));
+    readers.advance();
+    nextUs = Math.min(nextUs, kept.reach.takeDueUs());
     records.successors.save(() ->
         Stream.concat(
             records.shelf.authors().stream(),
@@ -343,7 +375,7 @@ public final class Replica {
     } else if (overflow != null
         && retryUs == NEVER
         && exchange.hasCompany()
-        && exchange.isInStep()) {
+        && kept.reach.barrier().hasPassed()) {
       overflowChanged = true;
       overflow = null;
     }
@@ -369,8 +401,7 @@ public final class Replica {
   /** All that was done since the last commit is on the disk. */
   void onCommit() {
     kept.onCommit();
-    if (awaitsHungDisk != exchange.awaitsOnlyHungDisks()) {
-      awaitsHungDisk = !awaitsHungDisk;
+    if (readers.takeChange()) {
       context.outputs().changed(records.group);
     }
     if (overflowChanged) {
@@ -423,6 +454,7 @@ public final class Replica {
     records.settle(false);
     mayHoldRevoked = true;
     exchange.onLoss();
+    readers.forget();
     if (records.nowUs() >= restUntilUs) {
       restUs = Math.clamp(2 * restUs, FIRST_REST_US, LONGEST_REST_US);
       restUntilUs = records.nowUs() + restUs;

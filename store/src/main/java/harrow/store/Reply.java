@@ -55,6 +55,12 @@ final class Reply {
   /** A {@link harrow.store.kept.Proof} of the last message, which ends its run. */
   static final int PROOF = 12;
 
+  /** Gives a device outside the view the number of the state that follows ({@link Vouching}). */
+  static final int STATE = 20;
+
+  /** All its kept messages of that state have been given, and no earlier ones are awaited. */
+  static final int VOUCHED = 21;
+
   /** A kept message's time left is rounded up to this. */
   static final long LIFE_STEP_US = 100 * MS;
 
@@ -102,7 +108,7 @@ final class Reply {
       switch (query) {
         case Query _ when reply.isForOutsider && holdsValues(query.range()) -> {}
         case Query.Compare compare -> differing = reply.compare(compare);
-        case Query.Follow follow -> reply.full = !reply.feeds(follow).answer(follow);
+        case Query.Follow follow -> reply.follow(follow);
         case Query.Fetch(Range range, List<Item> held) ->
             records.shelf.scan(
                 range, item -> held.stream().noneMatch(theirs -> theirs.covers(item)), reply::add);
@@ -150,6 +156,20 @@ final class Reply {
             .number(held.ageMs(records.nowUs()))
             .raw(held.record().encode()));
     return true;
+  }
+
+  private void follow(Query.Follow query) {
+    boolean isNumbered = isForOutsider && Feeds.MESSAGES.contains(query.range().from());
+    if (isNumbered && feeds == null) {
+      part(new Writer(8).u8(STATE).number(kept.outsiders.stateToGive()));
+    }
+    full = !feeds(query).answer(query);
+    if (isNumbered
+        && !full
+        && query.range().equals(Feeds.MESSAGES)
+        && kept.outsiders.vouching.isSettled()) {
+      part(new Writer(1).u8(VOUCHED));
+    }
   }
 
   private FeedReply feeds(Query.Follow query) {

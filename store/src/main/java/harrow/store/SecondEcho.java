@@ -106,7 +106,7 @@ final class SecondEcho {
               ? partners.stream()
                   .map(each -> new Echo.Sources(view.id(), answeredBy(each, own), new BitSet()))
               : firstEcho.stream().filter(part -> part.view() != entered.id());
-      isDone = echo.covers(answers.toList(), 0, false);
+      isDone = echo.covers(answers.toList());
     }
     return isDone;
   }

@@ -9,6 +9,7 @@ import java.util.function.Function;
 final class Watch extends PageFeed<Replica.Page> {
   private final Session session;
   private long cursor;
+  private long barrier;
   private boolean isOwnMembership;
   private boolean inSnapshot = true;
   private boolean caughtUp;
@@ -37,7 +38,8 @@ final class Watch extends PageFeed<Replica.Page> {
     long after = cursor;
     // That an earlier membership had caught up says nothing of the one that this client will have.
     isOwnMembership = !desk.switchboard.awaitsMembership(session, group);
-    return replica -> replica.read(after, maxBytes);
+    long awaited = barrier;
+    return replica -> replica.read(after, maxBytes, awaited);
   }
 
   @Override
@@ -54,6 +56,7 @@ final class Watch extends PageFeed<Replica.Page> {
           .forEach(loser -> tell(new StoreNotice.Conflict(loser, value.record().stamp())));
     }
     cursor = page.cursor();
+    barrier = isOwnMembership ? page.barrier() : 0;
     if (!page.last()) {
       return true;
     }

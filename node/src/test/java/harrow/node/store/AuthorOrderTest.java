@@ -224,6 +224,26 @@ class AuthorOrderTest extends KeptCamp {
     assertThat(told(bo)).endsWith("next");
   }
 
+  @Test
+  void anotherAuthorsMessageOfTheSameTimeDoesNotStandForIt() {
+    deliver(cy, send(cy, "chat"), bo);
+    LivePost first = hold("first");
+    send(ana, "second");
+    overtake("news");
+    meet(List.of(bo, cy), List.of());
+    camp.view = new Bulk.View(camp.view.id() + 1, List.of("bo", "cy"));
+    camp.link(bo, cy);
+    camp.runFor(20 * SECOND);
+    assertThat(told(bo)).endsWith("news");
+
+    meet(List.of(ana, bo, cy), List.of());
+    camp.link(ana, bo);
+    camp.settle();
+    ana.tell(replica -> replica.kept().live().onOutcome(first.id("ana")));
+    camp.settle();
+    assertThat(told(bo)).endsWith("news", "first", "second");
+  }
+
   /** The larger burst leaves more holes than a node remembers one by one. */
   @ParameterizedTest
   @ValueSource(ints = {5, 700})

@@ -85,6 +85,7 @@ final class Camp implements AutoCloseable {
     Consumer<byte[]> tap = _ -> {};
     Replicas replicas;
     SqliteStorage storage;
+    private long barrier;
     private int boots;
     private boolean running;
 
@@ -97,6 +98,7 @@ final class Camp implements AutoCloseable {
 
     void start() {
       running = true;
+      barrier = 0;
       hasOthersClocks = false;
       long startedUs = nowUs;
       MachineTime time =
@@ -162,8 +164,11 @@ final class Camp implements AutoCloseable {
       tell(Replica::announce);
     }
 
+    /** All of it, as read by a watcher that has waited since this run's first page. */
     Replica.Page page() {
-      return with(replica -> replica.read(0, Long.MAX_VALUE));
+      Replica.Page page = with(replica -> replica.read(0, Long.MAX_VALUE, barrier));
+      barrier = page.barrier();
+      return page;
     }
 
     Map<String, String> values() {
@@ -280,6 +285,10 @@ final class Camp implements AutoCloseable {
 
   static Draft clearing(String key) {
     return new Draft(key, new Payload(new byte[0], true), true, Draft.FOR_EVER);
+  }
+
+  List<Node> nodes() {
+    return nodes;
   }
 
   Node node(String name) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harrow.node.store.Camp.Node;
 import harrow.protocol.api.Payload;
 import harrow.protocol.api.Priority;
+import harrow.protocol.bulk.Piece;
 import harrow.store.PostWriter;
 import harrow.store.RecentlyLive;
 import harrow.store.kept.Body;
@@ -17,7 +18,7 @@ import org.junit.jupiter.api.Test;
 
 /** Who counts as holding a kept message, and who is still owed it (H2, H7). */
 class HoldersTest extends KeptCamp {
-  private static final int POLL = 5;
+  private static final int POLL = Piece.Topic.POLL.code();
 
   @Test
   void aDiskThatIsRevokedOrHasLeftIsNoOtherHolder() {

@@ -10,17 +10,13 @@ import harrow.protocol.link.Background;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
 import harrow.protocol.station.Station;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /** Queues the exchange's pieces, and sends them as their links have room (X5). */
@@ -39,21 +35,15 @@ final class Lanes {
 
   private static final int MAX_NODE_PIECES = 8 << 10;
 
-  /** Topics go in their order, but the later ones take turns at one piece in so many. */
-  private static final int TURN_PIECES = 4;
+  /** Polls can come faster than they leave, and must leave room for a whole reply. */
+  private static final int RESERVED_PIECES = MAX_LINK_PIECES / 4;
 
   /** One neighbour in one group. */
   final class Lane {
     final Neighbour neighbour;
     private final String group;
     private final Link link;
-    private final NavigableMap<Integer, ArrayDeque<byte[]>> byTopic = new TreeMap<>();
-
-    /** How many pieces have gone while several topics waited. */
-    private long contested;
-
-    /** The topic that last had a turn out of order. */
-    private int lastTurn;
+    private final TopicQueue queue = new TopicQueue();
 
     /** Whether it came by a detour of its own, and so stays without being in the tree. */
     boolean guest;
@@ -69,46 +59,34 @@ final class Lanes {
 
     /** See {@link harrow.protocol.api.Bulk#send}. */
     void send(int topic, List<byte[]> pieces) {
+      int before = queue.size();
+      int room = roomFor(link);
       if (!Piece.standsAlone(topic)) {
-        withdraw(topic);
-        int taken = pieces.size() == 1 ? 1 : Math.clamp(roomFor(link), 1, pieces.size());
-        byTopic.put(topic, new ArrayDeque<>(pieces.subList(0, taken)));
-        count(taken);
-      } else if (roomFor(link) > 0) {
-        byTopic.computeIfAbsent(topic, _ -> new ArrayDeque<>()).addAll(pieces);
-        count(pieces.size());
+        room += queue.sizeOf(topic);
+        queue.trim(topic, 0);
+        queue.addLast(topic, pieces.subList(0, Math.clamp(room, 1, pieces.size())));
+      } else if (Piece.isPressing(topic)) {
+        // Askers repeat themselves. If more come than leave, only the newest would be in time.
+        int most = queue.sizeOf(topic) + room - RESERVED_PIECES;
+        queue.addFirst(topic, pieces);
+        queue.trim(topic, Math.max(1, most));
+      } else if (room > (Piece.isOfReceipts(topic) ? RESERVED_PIECES : 0)) {
+        queue.addLast(topic, pieces);
       }
+      count(queue.size() - before);
       busy.add(this);
       station.agenda.soon();
     }
 
-    private byte[] take() {
-      int topic = byTopic.firstKey();
-      if (byTopic.size() > 1 && ++contested % TURN_PIECES == 0) {
-        topic =
-            byTopic.higherKey(Math.max(topic, lastTurn)) instanceof Integer next
-                ? next
-                : Objects.requireNonNull(byTopic.higherKey(topic));
-        lastTurn = topic;
-      }
-      ArrayDeque<byte[]> pieces = Objects.requireNonNull(byTopic.get(topic));
-      byte[] piece = pieces.remove();
-      if (pieces.isEmpty()) {
-        byTopic.remove(topic);
-      }
-      count(-1);
-      return piece;
-    }
-
     void withdraw(int topic) {
-      if (byTopic.remove(topic) instanceof ArrayDeque<byte[]> pieces) {
-        count(-pieces.size());
-      }
+      count(-queue.sizeOf(topic));
+      queue.trim(topic, 0);
     }
 
     void close() {
       busy.remove(this);
-      List.copyOf(byTopic.keySet()).forEach(this::withdraw);
+      count(-queue.size());
+      queue.clear();
       if (users.merge(link, -1, Integer::sum) == 0) {
         users.remove(link);
         paces.remove(link);
@@ -177,7 +155,7 @@ final class Lanes {
 
   private boolean sendOne(Lane lane) {
     Link link = lane.link;
-    if (lane.byTopic.isEmpty()) {
+    if (lane.queue.size() == 0) {
       busy.remove(lane);
       return false;
     }
@@ -185,7 +163,8 @@ final class Lanes {
       var _ = station.agenda.due(station.nowUs() + RETRY_US);
       return false;
     }
-    byte[] piece = lane.take();
+    byte[] piece = lane.queue.take();
+    lane.count(-1);
     new StoreFrame(lane.group, piece).sendTo(link);
     link.onSent(Background.STORE, piece.length);
     if (link.isFar()) {

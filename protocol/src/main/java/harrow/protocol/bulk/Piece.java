@@ -12,7 +12,7 @@ import java.util.List;
  * @param serial the message's number, or that of the message which it answers
  */
 public record Piece(Topic topic, long serial, int index, boolean last, byte[] bytes) {
-  /** The messages, in the order in which they go when several wait. */
+  /** The messages, in the order in which they go when several are equally due. */
   public enum Topic {
     RECEIPT,
     OFFER,
@@ -20,6 +20,9 @@ public record Piece(Topic topic, long serial, int index, boolean last, byte[] by
     DETOUR,
     ASK,
     REPLY,
+    /** A poll for which a reader waits (H6). It must not queue behind those for receipts. */
+    PRESSING_POLL,
+    PRESSING_ANSWER,
     /** Asks for the receipts of kept messages (H7). */
     POLL,
     ANSWER,
@@ -80,9 +83,15 @@ public record Piece(Topic topic, long serial, int index, boolean last, byte[] by
 
   /** Whether a message of that topic adds to those that are queued, rather than replace them. */
   public static boolean standsAlone(int topic) {
-    return topic == Topic.POLL.code()
-        || topic == Topic.ANSWER.code()
-        || topic == Topic.TUNNEL.code();
+    return isOfReceipts(topic) || isPressing(topic) || topic == Topic.TUNNEL.code();
+  }
+
+  static boolean isPressing(int topic) {
+    return topic == Topic.PRESSING_POLL.code() || topic == Topic.PRESSING_ANSWER.code();
+  }
+
+  static boolean isOfReceipts(int topic) {
+    return topic == Topic.POLL.code() || topic == Topic.ANSWER.code();
   }
 
   public static boolean isOf(Topic topic, byte[] bytes) {
