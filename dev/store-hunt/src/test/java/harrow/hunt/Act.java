@@ -13,6 +13,12 @@ enum Act {
   PUT_MANY(1),
   CLAIM(4),
   END_CLAIM(4),
+  /** Many small files at once. */
+  SEND_FILES(1, true),
+  /** For some seconds a key is replaced faster than a round trip takes. */
+  KEEP_REPLACING(2, true),
+  /** One more client watches, as soon as the view has grown. */
+  WATCH_AFTER_HEAL(4, true),
 
   /** The device's programs end, and its node runs on. */
   DETACH(3),
@@ -42,8 +48,16 @@ enum Act {
   /** How often it is drawn, among those that a seed uses. */
   final int weight;
 
+  /** Whether only {@linkplain Plan#busy busy plans} draw it. */
+  final boolean isOfBusyPlans;
+
   Act(int weight) {
+    this(weight, false);
+  }
+
+  Act(int weight, boolean isOfBusyPlans) {
     this.weight = weight;
+    this.isOfBusyPlans = isOfBusyPlans;
   }
 
   boolean isFault() {

@@ -14,6 +14,9 @@ import java.util.Optional;
 
 /** One connection to a node. It writes the answers to its requests into the history. */
 class Client implements Outlet {
+  /** The label of all plain messages, which the history leaves out. */
+  static final String PLAIN = "plain";
+
   final Machine machine;
   private final int number;
   private final Session session;
@@ -38,6 +41,7 @@ class Client implements Outlet {
       return;
     }
     switch (notice) {
+      case Notice.Outcome it when it.ref().equals(PLAIN) -> {}
       case Notice.Outcome it -> note(new Fact.Outcome(it.ref(), it.result()));
       case Notice.FromStore(String _, StoreNotice.Stored it) ->
           note(new Fact.Stored(it.ref(), it.stamp().text()));

@@ -50,7 +50,7 @@ final class Faults {
       case THIN_LINK -> {
         machine.computer.uplinkRate = oneOf(dice, 8_000, 32_000, 125_000);
         machine.computer.uplinkQueueUs = 500 * MS;
-        until(step, "uplink", () -> machine.computer.uplinkRate = 0);
+        until(step, "uplink", () -> machine.computer.uplinkRate = world.plan.strain().uplinkRate());
       }
       case FREEZE -> {
         machine.computer.freeze(true);

@@ -15,6 +15,7 @@ record Finding(Rule rule, String detail) {
     FALSE_GAP,
     /** A needless gap after reboots, as in the limit B994. */
     UNDATED_GAP,
+    UNTOLD,
     FALSE_RECEIPT,
     VANISHED,
     OLDER_VALUE_WINS,

@@ -1,27 +1,37 @@
 package harrow.hunt;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 
 /** The hunt's command line, which {@code dev/store-hunt/hunt} starts. */
 public final class Hunt {
   private static final String USAGE =
-      "usage: hunt seeds FIRST LAST | show SEED | shrink SEED [RULE]";
+      "usage: hunt [--small] [--busy] seeds FIRST LAST | show SEED | shrink SEED [RULE]";
 
   private Hunt() {}
 
   public static void main(String[] arguments) {
+    if (arguments.length > 0 && arguments[0].equals("--busy")) {
+      play(Plan::busy, Arrays.copyOfRange(arguments, 1, arguments.length));
+    } else {
+      play(Plan::of, arguments);
+    }
+  }
+
+  private static void play(LongFunction<Plan> plans, String[] arguments) {
     if (arguments.length < 2) {
       exitWithUsage();
     }
     long seed = Long.parseLong(arguments[1]);
     String last = arguments[arguments.length - 1];
     switch (arguments[0]) {
-      case "seeds" -> System.exit(sweep(seed, Long.parseLong(last)) == 0 ? 0 : 1);
-      case "show" -> show(Plan.of(seed));
+      case "seeds" -> System.exit(sweep(plans, seed, Long.parseLong(last)) == 0 ? 0 : 1);
+      case "show" -> show(plans.apply(seed));
       case "shrink" -> {
-        Plan plan = Plan.of(seed);
+        Plan plan = plans.apply(seed);
         List<Finding.Rule> rules =
             arguments.length > 2 ? List.of(Finding.Rule.valueOf(last)) : Run.of(plan).rules();
         show(rules.isEmpty() ? plan : shrink(plan, rules.getFirst()));
@@ -35,17 +45,18 @@ public final class Hunt {
     System.exit(2);
   }
 
-  private static long sweep(long first, long last) {
-    long failed = LongStream.rangeClosed(first, last).parallel().filter(Hunt::fails).count();
+  private static long sweep(LongFunction<Plan> plans, long first, long last) {
+    long failed =
+        LongStream.rangeClosed(first, last).parallel().mapToObj(plans).filter(Hunt::fails).count();
     System.out.println(failed + " of " + (last - first + 1) + " seeds failed");
     return failed;
   }
 
-  private static boolean fails(long seed) {
-    Run.Verdict verdict = Run.of(Plan.of(seed));
+  private static boolean fails(Plan plan) {
+    Run.Verdict verdict = Run.of(plan);
     if (!verdict.findings().isEmpty()) {
       String first = verdict.findings().getFirst().toString().replaceAll("\\s+", " ");
-      System.out.printf("seed %d %s %.300s%n", seed, verdict.rules(), first);
+      System.out.printf("seed %d %s %.300s%n", plan.seed(), verdict.rules(), first);
     }
     return !verdict.findings().isEmpty();
   }
@@ -66,7 +77,7 @@ public final class Hunt {
 
   private static void show(Plan plan) {
     Run.Verdict verdict = Run.of(plan);
-    System.out.println(plan.weather() + " " + plan.limits());
+    System.out.println(plan.weather() + " " + plan.limits() + " " + plan.strain());
     plan.roles().forEach(System.out::println);
     plan.steps().forEach(System.out::println);
     verdict.history().entries().forEach(System.out::println);

@@ -30,6 +30,7 @@ final class Judge {
       Messages messages = new Messages(history);
       new ReaderJudge(history, messages, findings).judge();
       new HolderJudge(history, messages, findings).judge();
+      new UntoldJudge().judge(history, findings);
       new ValueJudge(history, findings).judge();
       new WillJudge(history, findings).judge();
     }

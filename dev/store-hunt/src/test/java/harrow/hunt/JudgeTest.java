@@ -47,6 +47,18 @@ class JudgeTest {
   }
 
   @Test
+  void whatANodeHoldsMayNotStayUntoldWhileNothingMoves() {
+    keep("m1", LONG_S, "");
+    at("bo", new Fact.Following(), told(CONSUMER, "m1"), listed("m1"));
+    nowUs += UntoldJudge.PATIENCE_US / 2;
+    at("bo", listed("m1"));
+    expect(Rule.NO_MESSAGE);
+    nowUs += UntoldJudge.PATIENCE_US / 2;
+    at("bo", listed("m1"), told(FOLLOWER, "m1"));
+    expect(Rule.UNTOLD);
+  }
+
+  @Test
   void butNotIfItsOnlyDiskFailsOrIsLost() {
     keep("m1", LONG_S, "");
     machine("ana", Change.DISK_FAILS);

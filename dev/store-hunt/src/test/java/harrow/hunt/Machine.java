@@ -86,7 +86,9 @@ final class Machine implements Network.Program {
     if (role.stays()) {
       node.stayIn(clockUs(), GROUP);
     }
-    programs.attach();
+    if (!role.name().equals(Strain.VAN)) {
+      programs.attach();
+    }
   }
 
   /** Stops the node politely. */

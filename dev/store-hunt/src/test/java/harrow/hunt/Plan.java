@@ -12,7 +12,8 @@ import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
 /** All that a seed decides. Each step has its own dice, so that others can be left out. */
-record Plan(long seed, List<Role> roles, Weather weather, Limits limits, List<Step> steps) {
+record Plan(
+    long seed, List<Role> roles, Weather weather, Limits limits, Strain strain, List<Step> steps) {
   /** The founders have met by then. */
   static final long START_US = 15 * SECOND;
 
@@ -44,7 +45,27 @@ record Plan(long seed, List<Role> roles, Weather weather, Limits limits, List<St
     long delayUs = oneOf(dice, 300L, 300L, 300L, 20 * MS, 150 * MS);
     Weather weather = new Weather(delayUs, delayUs / 10, oneOf(dice, 0.0, 0.0, 0.01), 0);
     Limits limits = dice.nextInt(10) == 0 ? new Limits(6 * (32 << 10), 32 << 10) : Limits.DEFAULT;
-    List<Act> acts = acts(dice);
+    return new Plan(
+        seed, roles, weather, limits, Strain.NONE, steps(dice, acts(dice, false), roles));
+  }
+
+  /** A plan over long paths, under a {@link Strain}, whose devices are sure to reboot. */
+  static Plan busy(long seed) {
+    RandomGenerator dice = new SplittableRandom(~seed);
+    List<Role> roles = roles(dice);
+    long delayUs = oneOf(dice, 20 * MS, 120 * MS, 300 * MS);
+    Weather weather = new Weather(delayUs, delayUs / 10, oneOf(dice, 0.0, 0.0, 0.01), 0);
+    Strain strain = Strain.draw(dice, roles.size());
+    List<Act> acts = acts(dice, true);
+    acts.addAll(List.of(Act.KEEP, Act.KEEP, Act.KEEP_KEYED, Act.KEEP_BRIEFLY, Act.REBOOT));
+    List<Step> steps = steps(dice, acts, roles);
+    if (strain.stayUs() > 0) {
+      roles.add(new Role(Strain.VAN, false, dice.nextInt(3) == 0, 0, 0));
+    }
+    return new Plan(seed, roles, weather, Limits.DEFAULT, strain, steps);
+  }
+
+  private static List<Step> steps(RandomGenerator dice, List<Act> acts, List<Role> roles) {
     List<Step> steps = new ArrayList<>();
     long atUs = START_US;
     for (int left = dice.nextInt(10, 80); left > 0; left--) {
@@ -52,11 +73,11 @@ record Plan(long seed, List<Role> roles, Weather weather, Limits limits, List<St
       long forUs = dice.nextLong(oneOf(dice, 2 * SECOND, 20 * SECOND, 60 * SECOND, 300 * SECOND));
       steps.add(new Step(atUs, any(dice, acts), any(dice, roles).name, forUs, dice.nextLong()));
     }
-    return new Plan(seed, roles, weather, limits, steps);
+    return steps;
   }
 
   Plan with(List<Step> fewer) {
-    return new Plan(seed, roles, weather, limits, fewer);
+    return new Plan(seed, roles, weather, limits, strain, fewer);
   }
 
   private static List<Role> roles(RandomGenerator dice) {
@@ -83,11 +104,12 @@ record Plan(long seed, List<Role> roles, Weather weather, Limits limits, List<St
   /**
    * A seed uses only some kinds (swarm testing), since one fault often excuses or hides another.
    */
-  private static List<Act> acts(RandomGenerator dice) {
+  private static List<Act> acts(RandomGenerator dice, boolean isBusy) {
     double faultShare = oneOf(dice, 0.15, 0.3, 0.6);
     List<Act> acts = new ArrayList<>(List.of(oneOf(dice, Act.KEEP, Act.PUT)));
     for (Act act : Act.values()) {
-      if (dice.nextDouble() < (act.isFault() ? faultShare : 0.5)) {
+      if ((isBusy || !act.isOfBusyPlans)
+          && dice.nextDouble() < (act.isFault() ? faultShare : 0.5)) {
         acts.addAll(Collections.nCopies(act.weight, act));
       }
     }

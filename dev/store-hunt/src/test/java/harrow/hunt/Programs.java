@@ -26,6 +26,7 @@ import java.util.TreeSet;
 final class Programs {
   final List<Client> connected = new ArrayList<>();
   Sender sender;
+  boolean watchesAfterHeal;
 
   private final Machine machine;
 
@@ -43,14 +44,18 @@ final class Programs {
   void attach() {
     if (sender == null && machine.isUp()) {
       machine.note(Fact.Change.ATTACHED);
-      Client watcher = new Watcher(machine);
-      watcher.join("");
-      watcher.ask(new StoreRequest.Watch(GROUP));
+      watch();
       new Subscriber(machine).join("sub");
       new Follower(machine).ask(new KeptRequest.Follow(GROUP, "follow", followed));
       sender = new Sender(machine);
       sender.join("");
     }
+  }
+
+  private void watch() {
+    Client watcher = new Watcher(machine);
+    watcher.join("");
+    watcher.ask(new StoreRequest.Watch(GROUP));
   }
 
   void detach() {
@@ -130,7 +135,7 @@ final class Programs {
     }
   }
 
-  private static final class Watcher extends Client {
+  private final class Watcher extends Client {
     Watcher(Machine machine) {
       super(machine);
     }
@@ -144,6 +149,11 @@ final class Programs {
           note(
               new Fact.View(
                   view.view().substring(0, 8), devices, view.joined().contains(view.me())));
+          if (watchesAfterHeal
+              && view.joined().stream().anyMatch(each -> !deviceOf(each).equals(Strain.VAN))) {
+            watchesAfterHeal = false;
+            after(0, Programs.this::watch);
+          }
         }
         case Notice.Message(Event.Message it)
             when it.payload().stored() && !LivePost.isIn(it.payload()) ->

@@ -32,6 +32,9 @@ final class Run {
    */
   private static final List<Integer> WAITS_S = List.of(45, 75, 300);
 
+  /** Under a strain audits are this far apart, and go on for as long as debts are being paid. */
+  private static final long AUDIT_GAP_US = UntoldJudge.PATIENCE_US / 4;
+
   /** The simulated disks sync often, which costs nothing in memory. */
   private static final Path MEMORY = Path.of("/dev/shm");
 
@@ -74,6 +77,7 @@ final class Run {
   private List<Finding> play() {
     Workload workload = new Workload(world, machines);
     Faults faults = new Faults(world, machines.values());
+    world.plan.strain().begin(world, machines);
     long endUs = Plan.START_US;
     for (Machine machine : machines.values()) {
       world.network.at(machine.role.arrivesUs(), () -> arrive(machine));
@@ -107,16 +111,42 @@ final class Run {
   }
 
   private List<Finding> settle() {
+    return world.plan.strain().equals(Strain.NONE) ? settleAtRest() : settleUnderStrain();
+  }
+
+  private List<Finding> settleAtRest() {
     List<Finding> findings = List.of();
     for (int waitS : WAITS_S) {
-      world.network.run(waitS * SECOND);
-      machines.values().forEach(Auditor::visit);
-      world.network.run(SECOND);
-      findings = Judge.of(world.history);
-      if (findings.stream().noneMatch(finding -> finding.rule().isDebt())) {
+      findings = auditAfter(waitS * SECOND);
+      if (debts(findings) == 0) {
         break;
       }
     }
     return findings;
+  }
+
+  private List<Finding> settleUnderStrain() {
+    long patienceUs = WAITS_S.stream().mapToLong(waitS -> waitS * SECOND).sum();
+    long endUs = world.nowUs() + patienceUs;
+    List<Finding> findings = auditAfter(AUDIT_GAP_US);
+    for (long least = debts(findings); debts(findings) > 0 && world.nowUs() < endUs; ) {
+      findings = auditAfter(AUDIT_GAP_US);
+      if (debts(findings) < least) {
+        least = debts(findings);
+        endUs = world.nowUs() + patienceUs;
+      }
+    }
+    return findings;
+  }
+
+  private List<Finding> auditAfter(long waitUs) {
+    world.network.run(waitUs);
+    machines.values().forEach(Auditor::visit);
+    world.network.run(SECOND);
+    return Judge.of(world.history);
+  }
+
+  private static long debts(List<Finding> findings) {
+    return findings.stream().filter(finding -> finding.rule().isDebt()).count();
   }
 }

@@ -32,6 +32,10 @@ final class Sender extends Client {
     ask(new KeptRequest.Keep(send(label, Payloads.of(label, bytes), priority), keepS, key, null));
   }
 
+  void sendPlain(int bytes) {
+    handle(new Request.Send(GROUP, PLAIN, Payloads.of(PLAIN, bytes), 2000, 0, Priority.NORMAL, ""));
+  }
+
   void put(String label, Draft draft, Priority priority) {
     note(new Fact.Put(label, draft.key()));
     ask(new StoreRequest.Put(send(label, draft.payload(), priority), draft, "", null));

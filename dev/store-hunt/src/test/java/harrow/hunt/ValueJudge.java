@@ -77,14 +77,14 @@ final class ValueJudge {
         history.all(Fact.View.class).stream()
             .filter(it -> it.client() == caughtUp.client() && it.isBefore(caughtUp))
             .toList();
-    if (views.isEmpty() || !views.getFirst().fact().first()) {
+    if (views.isEmpty()) {
       return;
     }
     Set<String> stayed = new TreeSet<>(views.getFirst().fact().devices());
     views.forEach(view -> stayed.retainAll(view.fact().devices()));
     stayed.removeIf(device -> !history.isUnharmed(device, caughtUp));
     // A client that comes later in that view is told it as the first too.
-    Entry<?> entered =
+    Entry<Fact.View> entered =
         history.all(Fact.View.class).stream()
             .filter(it ->
                 it.device().equals(caughtUp.device()) && it.fact().equals(views.getFirst().fact()))
@@ -93,10 +93,17 @@ final class ValueJudge {
     Predicate<Entry<?>> held =
         at ->
             stayed.contains(at.device())
-                && at.isBefore(at.device().equals(caughtUp.device()) ? views.getFirst() : entered);
+                && at.isBefore(at.device().equals(caughtUp.device()) ? views.getFirst() : entered)
+                && (entered.fact().first() || wasInAnotherView(at, entered));
     for (Seen lacking : lacking(caughtUp.client(), caughtUp, held)) {
       findings.add(FALSE_CAUGHT_UP.of("%s, without %s", caughtUp, lacking.at));
     }
+  }
+
+  /** No client need have seen a later view begin. What is put in it may still be on its way. */
+  private boolean wasInAnotherView(Entry<?> at, Entry<Fact.View> view) {
+    return history.viewAt(at.device(), at) instanceof Entry<Fact.View> its
+        && !its.fact().id().equals(view.fact().id());
   }
 
   private void judgeEnd(String device) {

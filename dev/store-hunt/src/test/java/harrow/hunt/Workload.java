@@ -4,6 +4,7 @@ import static harrow.hunt.Plan.any;
 import static harrow.hunt.Plan.oneOf;
 import static harrow.hunt.Sender.LONG_S;
 import static harrow.hunt.World.GROUP;
+import static harrow.protocol.station.Agenda.MS;
 
 import harrow.node.clients.KeptNotice;
 import harrow.node.clients.KeptRequest;
@@ -52,6 +53,18 @@ final class Workload {
         }
       }
       case SEND_FILE -> sender.sendFile(label("f"), dice.nextInt(200_000));
+      case SEND_FILES -> {
+        for (int left = oneOf(dice, 10, 60); left > 0; left--) {
+          sender.sendFile(label("f"), dice.nextInt(2000));
+        }
+      }
+      case KEEP_REPLACING -> {
+        for (int i = dice.nextInt(10, 50); i >= 0; i--) {
+          sender.after(
+              i * 100 * MS, () -> sender.keep(label("m"), 8, Priority.NORMAL, LONG_S, "key0"));
+        }
+      }
+      case WATCH_AFTER_HEAL -> machine.programs.watchesAfterHeal = true;
       case ASK_RECEIPTS -> askReceipts(machine, dice);
       case PUT -> put(sender, dice, "v" + dice.nextInt(3));
       case PUT_MANY -> {
