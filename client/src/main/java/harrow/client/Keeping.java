@@ -50,6 +50,7 @@ public final class Keeping {
   private final Set<Standing> standing = ConcurrentHashMap.newKeySet();
   private final Set<Follower> followers = ConcurrentHashMap.newKeySet();
   private volatile Path lateAcks = LateAcks.usualDirectory();
+  private volatile Consumer<KeptEvent.Live> hearer = _ -> {};
   private volatile boolean isConnected = true;
 
   Keeping(Path socket, Supplier<Session> session, Sender sender, Consumer<Runnable> callbacks) {
@@ -172,6 +173,14 @@ public final class Keeping {
               follower.end();
             });
     return subscription;
+  }
+
+  /**
+   * Also tells the hearer of each kept message as it is delivered in its view, on the listener's
+   * thread. Unlike a follower, it hears those that are replaced at once, and none that come late.
+   */
+  public void overhear(Consumer<KeptEvent.Live> hearer) {
+    this.hearer = hearer;
   }
 
   /** It asks for a part that no file has, since that reads one row and sends nothing to others. */
@@ -329,6 +338,7 @@ public final class Keeping {
   /** Returns whether the client's listener is to do without this live kept message. */
   boolean takeLive(Event.Message delivery, JsonNode json) {
     KeptMessage message = KeptWire.message(json);
+    callbacks.accept(() -> hearer.accept(new KeptEvent.Live(delivery, message)));
     List<Follower> following = followersOf(delivery.group());
     KeptConsumer consumer = consumers.get(delivery.group());
     if (consumer != null && replacements.isOutdated(json)) {

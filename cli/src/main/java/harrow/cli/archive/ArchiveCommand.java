@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -59,9 +60,11 @@ public final class ArchiveCommand implements Callable<Integer> {
     Spool log = new Spool(System.err);
     try (Recorder recorder = new Recorder(out, name, System::currentTimeMillis);
         Client client = Serving.awaitNode(() -> node.attach(it -> on(it, recorder, log)), log)) {
-      Runtime.getRuntime().addShutdownHook(new Thread(() -> finish(recorder), "termination"));
+      Runtime.getRuntime()
+          .addShutdownHook(new Thread(() -> finish(client, name, recorder), "termination"));
       client.onAbsence(recorder::on);
-      client.store().listen(recorder::on);
+      client.store().watch(name, recorder::on);
+      client.keeping().overhear(recorder::on);
       var _ =
           client
               .keeping()
@@ -89,15 +92,19 @@ public final class ArchiveCommand implements Callable<Integer> {
                 .join(name)
                 .handle((_, refusal) -> refusal == null ? null : onRefusal(recorder, refusal));
       }
-      if (ms % Recorder.ALIVE_MS == 0 && probe.isDone()) {
-        long askedMs = System.currentTimeMillis();
-        probe = client.checkBelongs(name).thenRun(() -> recorder.onAlive(askedMs));
+      if (probe.isDone() && (recorder.takeNews() || ms % Recorder.ALIVE_MS == 0)) {
+        probe = probe(client, name, recorder);
       }
       files.look();
       recorder.sync();
       Thread.sleep(TICK_MS);
     }
     NodeOption.await(recorder.ended);
+  }
+
+  private static CompletableFuture<?> probe(Client client, String name, Recorder recorder) {
+    long askedMs = System.currentTimeMillis();
+    return client.checkBelongs(name).thenRun(() -> recorder.onAlive(askedMs));
   }
 
   private @Nullable Void onRefusal(Recorder recorder, Throwable refusal) {
@@ -136,7 +143,12 @@ public final class ArchiveCommand implements Callable<Integer> {
     }
   }
 
-  private static void finish(Recorder recorder) {
+  private static void finish(Client client, String name, Recorder recorder) {
+    // A recorder that keeps up is then whole until now.
+    probe(client, name, recorder)
+        .orTimeout(TICK_MS, TimeUnit.MILLISECONDS)
+        .exceptionally(_ -> null)
+        .join();
     try {
       recorder.close();
     } catch (IOException e) {

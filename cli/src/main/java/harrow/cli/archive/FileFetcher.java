@@ -7,13 +7,16 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import harrow.client.Keeping;
 import harrow.crypto.DirectorySync;
 import harrow.crypto.SavedText;
+import java.io.FilterOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
@@ -35,6 +38,7 @@ final class FileFetcher {
       Executors.newScheduledThreadPool(
           AT_ONCE, Thread.ofPlatform().name("files").daemon().factory());
   private final Set<String> begun = ConcurrentHashMap.newKeySet();
+  private final Map<String, String> unwritten = new ConcurrentHashMap<>();
   private final Path directory;
   private final String group;
   private final Keeping keeping;
@@ -59,48 +63,94 @@ final class FileFetcher {
   void look() {
     recorder
         .owedFiles()
-        .forEach((id, untilMs) -> {
+        .forEach((id, owed) -> {
           if (begun.add(id)) {
-            threads.execute(() -> attempt(id, untilMs, 1));
+            threads.execute(() -> attempt(id, owed, 1));
           }
         });
   }
 
-  private void attempt(String id, long untilMs, long restS) {
+  private void attempt(String id, Progress.Owed owed, long restS) {
     try {
-      fetch(id);
+      fetch(id, owed.bytes());
       recorder.onFile(id, null);
     } catch (IOException e) {
       // An emptied node may yet fetch the message back, and one that was off keeps it for longer.
-      if (Keeping.isNotHeld(e) && System.currentTimeMillis() >= untilMs) {
+      if (Keeping.isNotHeld(e) && System.currentTimeMillis() >= owed.untilMs()) {
         log.accept("the file of " + id + " has expired before it was whole");
-        recorder.onFile(id, "it expired before it was whole");
+        recorder.onFile(id, unwritten.getOrDefault(id, "it expired before it was whole"));
         return;
+      }
+      if (e instanceof Unwritten && !unwritten.containsKey(id)) {
+        String reason = "it could not be written: " + e.getMessage();
+        unwritten.put(id, reason);
+        recorder.onFileUnwritten(id, reason);
       }
       if (restS == 1) {
         log.accept("the file of " + id + " is not recorded yet: " + SavedText.reason(e));
       }
       long nextS = Math.min(2 * restS, LONGEST_REST_S);
-      var _ = threads.schedule(() -> attempt(id, untilMs, nextS), restS, TimeUnit.SECONDS);
+      var _ = threads.schedule(() -> attempt(id, owed, nextS), restS, TimeUnit.SECONDS);
     }
   }
 
-  private void fetch(String id) throws IOException {
+  private void fetch(String id, long bytes) throws IOException {
     Path whole = copyIn(directory, id);
     Path files = whole.resolveSibling("");
     if (Files.notExists(whole)) {
       Path part = files.resolve(id + ".part");
-      synchronized (this) {
-        RecordFile.createPrivate(files);
-      }
-      try (FileChannel out = RecordFile.openPrivate(part, CREATE, WRITE, TRUNCATE_EXISTING)) {
-        var _ = keeping.getFile(group, id, Channels.newOutputStream(out), PATIENCE, _ -> {});
-        out.force(true);
-        Files.move(part, whole, StandardCopyOption.ATOMIC_MOVE);
+      try (FileChannel out = locally(() -> begin(part, bytes))) {
+        var _ = keeping.getFile(group, id, streamTo(out), PATIENCE, _ -> {});
+        locally(() -> {
+          out.force(true);
+          return Files.move(part, whole, StandardCopyOption.ATOMIC_MOVE);
+        });
       } finally {
         Files.deleteIfExists(part);
       }
     }
     DirectorySync.force(files);
+  }
+
+  /** A copy that fills the disk would stop the record itself. */
+  private synchronized FileChannel begin(Path part, long bytes) throws IOException {
+    if (Files.getFileStore(directory).getUsableSpace() < bytes) {
+      throw new IOException("no space is left for it on the record's disk");
+    }
+    RecordFile.createPrivate(part.resolveSibling(""));
+    return RecordFile.openPrivate(part, CREATE, WRITE, TRUNCATE_EXISTING);
+  }
+
+  private static OutputStream streamTo(FileChannel channel) {
+    return new FilterOutputStream(Channels.newOutputStream(channel)) {
+      @Override
+      public void write(byte[] bytes, int offset, int length) throws IOException {
+        locally(() -> {
+          out.write(bytes, offset, length);
+          return length;
+        });
+      }
+    };
+  }
+
+  private static <T> T locally(Step<T> step) throws Unwritten {
+    try {
+      return step.run();
+    } catch (IOException e) {
+      throw new Unwritten(e);
+    }
+  }
+
+  private interface Step<T> {
+    T run() throws IOException;
+  }
+
+  /** The record's own disk has failed, and not the node. */
+  private static final class Unwritten extends IOException {
+    private static final long serialVersionUID = 1;
+
+    Unwritten(IOException cause) {
+      super(SavedText.reason(cause), cause);
+    }
   }
 }

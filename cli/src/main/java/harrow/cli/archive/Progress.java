@@ -1,11 +1,15 @@
 package harrow.cli.archive;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import harrow.client.Stamp;
+import harrow.client.Value;
 import harrow.store.kept.MessageId;
 import harrow.store.kept.Spans;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,8 +20,11 @@ final class Progress {
   /** A message that is not proved must not stand in for the true one with its id. */
   private record Feed(String author, long nonce, boolean isProved) {}
 
-  /** When each message expires whose file is still to be fetched, by its id. */
-  final Map<String, Long> owedFiles = new LinkedHashMap<>();
+  /** A file that is still to be fetched, and when its message expires. */
+  record Owed(long bytes, long untilMs) {}
+
+  /** By their messages' ids. */
+  final Map<String, Owed> owedFiles = new LinkedHashMap<>();
 
   String group = "";
   String recorder = "";
@@ -37,10 +44,16 @@ final class Progress {
    */
   long wholeMs;
 
+  /** When the last line that can be read was written. */
+  Moment last = new Moment(0, 0);
+
   /** Why it is not in the group. */
   String absence = "";
 
   private final Map<Feed, Spans> kept = new HashMap<>();
+
+  /** The highest stamp of each key and author. */
+  private final Map<List<String>, Stamp> values = new HashMap<>();
 
   /** Since the last start. A damaged line may have been a message, which is then told again. */
   private boolean hasDamage;
@@ -51,6 +64,7 @@ final class Progress {
       hasDamage = true;
       return;
     }
+    last = new Moment(line.path("at_ms").asLong(), line.path("nth").asInt());
     String event = line.path("event").asText();
     if (event.equals("start")) {
       absence =
@@ -74,7 +88,12 @@ final class Progress {
         isPresent = false;
       }
       case "kept" -> onKept(line);
-      case "file" -> owedFiles.remove(line.path("id").asText());
+      case "value" -> onValue(line);
+      case "file" -> {
+        if (!line.has("owed")) {
+          owedFiles.remove(line.path("id").asText());
+        }
+      }
       default -> {}
     }
   }
@@ -90,8 +109,25 @@ final class Progress {
     Feed feed = new Feed(id.author(), id.nonce(), line.path("proved").asBoolean());
     kept.computeIfAbsent(feed, _ -> new Spans()).add(id.seq());
     if (line.has("file")) {
-      owedFiles.put(id.text(), line.path("at_ms").asLong() + line.path("expires_ms").asLong());
+      long untilMs = line.path("at_ms").asLong() + line.path("expires_ms").asLong();
+      owedFiles.put(id.text(), new Owed(line.at("/file/bytes").asLong(), untilMs));
     }
+  }
+
+  /** A live put that is not proved may be anybody's, and so must not stand in for the true one. */
+  private void onValue(ObjectNode line) {
+    if (line.path("proved").asBoolean()) {
+      values.merge(
+          List.of(line.path("key").asText(), line.path("from").asText()),
+          new Stamp(line.path("stamp").asText()),
+          BinaryOperator.maxBy(Stamp::compareTo));
+    }
+  }
+
+  /** A node tells all its values at each join. */
+  boolean has(Value value) {
+    return values.get(List.of(value.key(), value.author())) instanceof Stamp highest
+        && !value.stamp().isAfter(highest);
   }
 
   /** A node whose disk was restored or emptied tells its messages again. */

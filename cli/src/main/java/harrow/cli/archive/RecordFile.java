@@ -123,7 +123,12 @@ final class RecordFile implements Closeable {
     for (int got = 1; got > 0 && bytes.hasRemaining(); ) {
       got = channel.read(bytes, place.offset + bytes.position());
     }
-    if (!(parse(bytes.array()) instanceof ObjectNode line)) {
+    return whole(bytes.array());
+  }
+
+  /** A line that has been read before. */
+  ObjectNode whole(byte[] bytes) throws IOException {
+    if (!(parse(bytes) instanceof ObjectNode line)) {
       throw new IOException(this + " has changed while it was read");
     }
     return line;

@@ -10,12 +10,16 @@ import harrow.client.Absence;
 import harrow.client.Event;
 import harrow.client.KeptEvent;
 import harrow.client.KeptMessage;
+import harrow.client.Stamp;
 import harrow.client.StoreEvent;
+import harrow.client.Value;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -25,10 +29,16 @@ import org.jspecify.annotations.Nullable;
  * share a line, so each is there exactly once however the process ends. Any thread may call it.
  */
 final class Recorder implements Closeable {
-  /** The node is asked this often, which bounds the time that a kill leaves in doubt. */
+  /** The node is asked at least this often, which bounds the time that a kill leaves in doubt. */
   static final long ALIVE_MS = 10_000;
 
   private static final long STANDSTILL_MS = 3 * ALIVE_MS;
+
+  private static final List<String> FIELDS =
+      List.of("proved", "view", "text", "data", "key", "stamp", "cleared", "presumed", "revoked");
+
+  /** Overflow forgets the oldest, which is then dated by its copy from the disk. */
+  private static final int MAX_HEARD = 100_000;
 
   /**
    * It fails once the record cannot be written. Nothing is written after that, or after a close.
@@ -39,6 +49,13 @@ final class Recorder implements Closeable {
   private final RecordFile file;
   private final String group;
   private final LongSupplier wallMs;
+
+  /** When each kept message came live, until it has come from the disk. */
+  private final SequencedMap<String, Moment> heard = new LinkedHashMap<>();
+
+  private Moment latest;
+  private long startedMs;
+  private boolean hasNews;
   private @Nullable Absence absence;
   private String view = "";
   private boolean hasStarted;
@@ -48,6 +65,7 @@ final class Recorder implements Closeable {
     this.group = group;
     this.wallMs = wallMs;
     file = RecordFile.toAppend(directory, (line, _) -> progress.take(line));
+    latest = progress.last;
     if (!progress.group.isEmpty() && !progress.group.equals(group)) {
       file.close();
       throw new IOException(
@@ -61,13 +79,14 @@ final class Recorder implements Closeable {
   }
 
   /** See {@link Progress#owedFiles}. */
-  synchronized Map<String, Long> owedFiles() {
+  synchronized Map<String, Progress.Owed> owedFiles() {
     return Map.copyOf(progress.owedFiles);
   }
 
   synchronized void on(Event event) {
     switch (event) {
       case Event.Connected(String node) -> {
+        startedMs = wallMs.getAsLong();
         hasStarted = true;
         ObjectNode start = line("start").put("format", RecordFile.FORMAT).put("group", group);
         append(start.put("recorder", node).put("cursor", progress.cursor));
@@ -111,15 +130,31 @@ final class Recorder implements Closeable {
     return list(line, "missing", absence.missing()).put("missing_complete", absence.complete());
   }
 
-  synchronized void on(StoreEvent.Live put) {
-    write(message("value", put.message(), ValueWords.json(put)));
+  synchronized void on(StoreEvent event) {
+    switch (event) {
+      case StoreEvent.Live put -> write(message("value", put.message(), ValueWords.json(put)));
+      case StoreEvent.Changed(Value value) -> onStored(value);
+      case StoreEvent.Conflict(Value loser, Stamp _) -> onStored(loser);
+      case StoreEvent.Failed failed ->
+          write(line("gap").put("reason", "watch_failed: " + failed.reason()));
+      case StoreEvent.SnapshotBegin _,
+          StoreEvent.SnapshotEnd _,
+          StoreEvent.CaughtUp _,
+          StoreEvent.Dropped _ -> {}
+    }
+  }
+
+  private void onStored(Value value) {
+    if (!progress.has(value)) {
+      ObjectNode line = line("value").put("from", value.author()).put("proved", true);
+      write(line.setAll(ValueWords.json(value).retain(FIELDS)));
+    }
   }
 
   private ObjectNode message(String event, Event.Message message, ObjectNode fields) {
     ObjectNode line = line(event).put("id", idOf(message.view(), message.seq()));
     line.put("from", message.from().name());
-    return line.setAll(
-        fields.retain("proved", "view", "text", "data", "key", "stamp", "cleared", "presumed"));
+    return line.setAll(fields.retain(FIELDS));
   }
 
   private static String idOf(String view, long seq) {
@@ -128,12 +163,8 @@ final class Recorder implements Closeable {
 
   synchronized void on(KeptEvent event) {
     switch (event) {
-      case KeptEvent.Arrived(KeptMessage message, String cursor) -> {
-        if (!progress.has(message.id(), message.proved())) {
-          ObjectNode fields = KeptWords.json(message).remove(List.of("group", "fresh_ms"));
-          write(line("kept").<ObjectNode>setAll(fields).put("cursor", cursor));
-        }
-      }
+      case KeptEvent.Live live -> onLive(live.message());
+      case KeptEvent.Arrived(KeptMessage message, String cursor) -> onStored(message, cursor);
       case KeptEvent.Expired gap ->
           write(
               list(line("gap").put("reason", gap.reason()), "devices", gap.authors())
@@ -141,14 +172,54 @@ final class Recorder implements Closeable {
       case KeptEvent.UpToDate end -> write(line("alive").put("cursor", end.cursor()));
       case KeptEvent.Failed failed ->
           write(line("gap").put("reason", "keeping_failed: " + failed.reason()));
-      case KeptEvent.Live _ -> throw new IllegalStateException("a follower is told nothing live");
     }
+  }
+
+  /** One with a key may be replaced before the disk has told it. */
+  private void onLive(KeptMessage message) {
+    latest = latest.next(wallMs.getAsLong());
+    Moment told = latest;
+    heard.putIfAbsent(message.id(), told);
+    if (heard.size() > MAX_HEARD) {
+      heard.pollFirstEntry();
+    }
+    if (message.key().isPresent() && !progress.has(message.id(), message.proved())) {
+      write(kept(message, told));
+    }
+  }
+
+  private void onStored(KeptMessage message, String cursor) {
+    Moment live = heard.remove(message.id());
+    boolean addsMarks = live != null && (message.unordered() || !message.conflicts().isEmpty());
+    if (addsMarks || !progress.has(message.id(), message.proved())) {
+      long receivedMs = message.received().toEpochMilli();
+      Moment late =
+          receivedMs < startedMs ? new Moment(receivedMs, 0) : latest.next(wallMs.getAsLong());
+      write(kept(message, live != null ? live : late).put("cursor", cursor));
+    }
+  }
+
+  private ObjectNode kept(KeptMessage message, Moment told) {
+    ObjectNode fields = KeptWords.json(message).remove(List.of("group", "fresh_ms"));
+    return line("kept").put("told_ms", told.ms()).put("nth", told.nth()).setAll(fields);
   }
 
   /** That message's file is whole in the record's directory, unless there is a reason why not. */
   synchronized void onFile(String id, @Nullable String reason) {
     ObjectNode line = line("file").put("id", id);
     write(reason == null ? line : line.put("reason", reason));
+  }
+
+  /** That message's file will be tried again. */
+  synchronized void onFileUnwritten(String id, String reason) {
+    write(line("file").put("id", id).put("reason", reason).put("owed", true));
+  }
+
+  /** Whether an entry has been written since this was last asked. */
+  synchronized boolean takeNews() {
+    boolean had = hasNews;
+    hasNews = false;
+    return had;
   }
 
   /** The node has answered, so all that it had told before it was asked has been recorded. */
@@ -180,6 +251,7 @@ final class Recorder implements Closeable {
         file.append(line);
         progress.take(line);
         isDirty = true;
+        hasNews |= !line.has("asked_ms");
       } catch (IOException e) {
         ended.completeExceptionally(e);
       }
@@ -200,10 +272,10 @@ final class Recorder implements Closeable {
   }
 
   private ObjectNode line(String event) {
-    return JsonNodeFactory.instance
-        .objectNode()
-        .put("event", event)
-        .put("at_ms", wallMs.getAsLong());
+    latest = latest.next(wallMs.getAsLong());
+    ObjectNode line = JsonNodeFactory.instance.objectNode().put("event", event);
+    line.put("at_ms", latest.ms());
+    return latest.nth() == 0 ? line : line.put("nth", latest.nth());
   }
 
   private static ObjectNode list(ObjectNode line, String field, List<String> names) {

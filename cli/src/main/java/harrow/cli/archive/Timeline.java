@@ -7,19 +7,17 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import harrow.cli.archive.RecordFile.Place;
+import harrow.cli.archive.Sightings.Seen;
 import harrow.crypto.Hash;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -36,28 +34,22 @@ final class Timeline implements Closeable {
   /** What each recorder says for itself of one and the same thing. */
   private static final List<String> MARKS = List.of("proved", "late", "unordered", "conflicts");
 
-  private static final List<String> PRIVATE = List.of("cursor", "received_ms", "expires_ms");
+  private static final List<String> PRIVATE =
+      List.of("at_ms", "nth", "told_ms", "cursor", "received_ms", "expires_ms");
+
+  /** A put has these only where it came live. */
+  private static final List<String> OF_LIVE_PUT = List.of("id", "view");
 
   interface Sink {
     void take(ObjectNode entry) throws IOException;
-  }
-
-  /** A line of a record, or one that is {@code made} to say what is not there. */
-  private record Seen(
-      Source source, String recorder, long atMs, Place place, @Nullable ObjectNode made) {
-    ObjectNode line() throws IOException {
-      return made == null ? source.file.at(place) : made.deepCopy();
-    }
   }
 
   private static final class Source {
     final RecordFile file;
     final Progress progress = new Progress();
 
-    /** Why each file that the recorder has given up was not obtained. */
+    /** Why each file was not obtained, if the recorder has said. */
     final Map<String, String> lostFiles = new HashMap<>();
-
-    long lastMs;
 
     Source(RecordFile file) {
       this.file = file;
@@ -67,30 +59,36 @@ final class Timeline implements Closeable {
   final List<String> damage = new ArrayList<>();
   private final List<Source> sources = new ArrayList<>();
 
-  /** The earliest of each list comes first. */
-  private final Map<ByteBuffer, List<Seen>> entries = new LinkedHashMap<>();
+  private final Sightings sightings;
+
+  Timeline() throws IOException {
+    sightings = new Sightings();
+  }
 
   void add(Path directory) throws IOException {
     Source source = new Source(RecordFile.toRead(directory));
     sources.add(source);
     long end = source.file.read((line, place) -> take(source, line, place));
     if (source.progress.presentMs > 0) {
-      ObjectNode last = made("end", source.progress.presentMs, "this record ends here");
+      ObjectNode last =
+          made(
+              "end",
+              new Moment(source.progress.wholeMs, Integer.MAX_VALUE),
+              "this record is whole up to here");
       enter(source, last, new Place(end, 0), true);
     }
   }
 
-  private void take(Source source, @Nullable ObjectNode line, Place place) {
+  private void take(Source source, @Nullable ObjectNode line, Place place) throws IOException {
     boolean hadBegun = source.progress.presentMs > 0;
     source.progress.take(line);
     if (line == null) {
       damage.add("%s is damaged at byte %s".formatted(source.file, place.offset()));
-      enter(source, made("damaged", source.lastMs, damage.getLast()), place, true);
+      enter(source, made("damaged", source.progress.last, damage.getLast()), place, true);
       return;
     }
-    source.lastMs = line.path("at_ms").asLong();
     if (!hadBegun && source.progress.presentMs > 0) {
-      enter(source, made("begin", source.lastMs, "this record begins here"), place, true);
+      enter(source, made("begin", source.progress.last, "this record begins here"), place, true);
     }
     switch (line.path("event").asText()) {
       case "start", "stop", "alive" -> {}
@@ -103,52 +101,50 @@ final class Timeline implements Closeable {
     }
   }
 
-  private static ObjectNode made(String event, long atMs, String reason) {
+  private static ObjectNode made(String event, Moment at, String reason) {
     return JsonNodeFactory.instance
         .objectNode()
         .put("event", event)
-        .put("at_ms", atMs)
+        .put("at_ms", at.ms())
+        .put("nth", at.nth())
         .put("reason", reason);
   }
 
-  private void enter(Source source, ObjectNode line, Place place, boolean isMade) {
-    long atMs =
-        line.path("received_ms").asLong(line.path("since_ms").asLong(line.path("at_ms").asLong()));
-    Seen seen = new Seen(source, source.progress.recorder, atMs, place, isMade ? line : null);
+  private void enter(Source source, ObjectNode line, Place place, boolean isMade)
+      throws IOException {
+    String recorder = source.progress.recorder;
     String identity =
-        source.progress.group
-            + (line.has("id") ? shared(line.deepCopy()) : seen.recorder + place.offset() + line);
-    List<Seen> all =
-        entries.computeIfAbsent(
-            ByteBuffer.wrap(Hash.of("harrow archive entry", identity.getBytes(UTF_8))),
-            _ -> new ArrayList<>(1));
-    // A record may have been given twice, as with an older copy of it.
-    if (all.stream()
-        .noneMatch(
-            it -> it.recorder.equals(seen.recorder) && it.atMs == atMs && it.place.equals(place))) {
-      all.add(seen);
-      all.sort(Comparator.comparingLong(Seen::atMs));
-    }
+        line.has("stamp")
+            ? sorted(shared(line.deepCopy()).remove(OF_LIVE_PUT))
+            : line.has("id") ? sorted(shared(line.deepCopy())) : recorder + place.offset() + line;
+    sightings.add(
+        Hash.of("harrow archive entry", (source.progress.group + identity).getBytes(UTF_8)),
+        new Seen(
+            sources.indexOf(source),
+            recorder,
+            Moment.of(line),
+            place,
+            isMade ? line.toString() : null));
+  }
+
+  private static String sorted(ObjectNode fields) {
+    return fields.propertyStream().map(Object::toString).sorted().toList().toString();
   }
 
   private static ObjectNode shared(ObjectNode line) {
-    return line.remove(MARKS).remove(PRIVATE).without("at_ms");
+    return line.remove(MARKS).remove(PRIVATE);
   }
 
-  /** By the earliest time at which any recorder's node had each. */
+  /** By the earliest time at which any recorder was told each. */
   void writeTo(Sink sink) throws IOException {
-    List<List<Seen>> all = new ArrayList<>(entries.values());
-    all.sort(Comparator.comparingLong(seen -> seen.getFirst().atMs));
-    for (List<Seen> each : all) {
-      sink.take(entryOf(each));
-    }
+    sightings.inOrder(all -> sink.take(entryOf(all)));
   }
 
   private ObjectNode entryOf(List<Seen> all) throws IOException {
     Seen first = all.getFirst();
-    ObjectNode line = first.line();
-    ObjectNode entry = JsonNodeFactory.instance.objectNode().put("time", utc(first.atMs));
-    entry.put("group", first.source.progress.group).setAll(shared(line.deepCopy()));
+    ObjectNode line = lineOf(first);
+    ObjectNode entry = JsonNodeFactory.instance.objectNode().put("time", utc(first.moment().ms()));
+    entry.put("group", sourceOf(first).progress.group).setAll(shared(line.deepCopy()));
     if (entry.remove("sent_ms") instanceof JsonNode sentMs) {
       entry.put("sent", utc(sentMs.asLong()));
     }
@@ -156,20 +152,56 @@ final class Timeline implements Closeable {
       entry.put("until", utc(line.path("at_ms").asLong()));
     }
     ArrayNode seenBy = entry.putArray("seen");
+    // A record may have been given twice. And what is stored comes both live and from the disk.
+    boolean isStored = line.has("stamp") || line.has("sent_ms");
+    Map<List<?>, ObjectNode> accounts = new HashMap<>();
     for (Seen seen : all) {
-      ObjectNode account = seenBy.addObject().put("by", seen.recorder).put("time", utc(seen.atMs));
-      account.setAll(seen.line().retain(MARKS));
-      if (line.has("file")) {
-        addCopy(account, seen.source, line.path("id").asText());
+      ObjectNode its = seen.equals(first) ? line : lineOf(seen);
+      its.deepCopy()
+          .retain(OF_LIVE_PUT)
+          .properties()
+          .forEach(it -> entry.putIfAbsent(it.getKey(), it.getValue()));
+      ObjectNode account =
+          accounts.computeIfAbsent(
+              isStored
+                  ? List.of(seen.recorder())
+                  : List.of(seen.recorder(), seen.moment(), seen.place()),
+              _ ->
+                  seenBy
+                      .addObject()
+                      .put("by", seen.recorder())
+                      .put("time", utc(seen.moment().ms())));
+      addMarks(account, its);
+      if (line.has("file") && !account.has("copy")) {
+        addCopy(account, sourceOf(seen), line.path("id").asText());
       }
     }
     return entry;
   }
 
+  /** The first line has the say, but a later one may prove the sender, or add a mark. */
+  private static void addMarks(ObjectNode account, ObjectNode line) {
+    MARKS.stream().filter(line::has).forEach(mark -> account.putIfAbsent(mark, line.get(mark)));
+    if (line.path("proved").asBoolean()) {
+      account.put("proved", true);
+    }
+  }
+
+  private Source sourceOf(Seen seen) {
+    return sources.get(seen.source());
+  }
+
+  private ObjectNode lineOf(Seen seen) throws IOException {
+    RecordFile file = sourceOf(seen).file;
+    return seen.made() instanceof String made
+        ? file.whole(made.getBytes(UTF_8))
+        : file.at(seen.place());
+  }
+
   private static void addCopy(ObjectNode account, Source source, String id) {
     Path copy = FileFetcher.copyIn(source.file.directory, id);
     if (Files.isRegularFile(copy)) {
-      account.put("copy", copy.toString());
+      account.put("copy", copy.toString()).remove("no_copy");
     } else {
       String otherwise =
           source.progress.owedFiles.containsKey(id)
@@ -185,8 +217,10 @@ final class Timeline implements Closeable {
 
   @Override
   public void close() throws IOException {
-    for (Source source : sources) {
-      source.file.close();
+    try (sightings) {
+      for (Source source : sources) {
+        source.file.close();
+      }
     }
   }
 }

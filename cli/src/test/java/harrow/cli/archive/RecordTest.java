@@ -12,6 +12,9 @@ import harrow.client.KeptFile;
 import harrow.client.KeptMessage;
 import harrow.client.Member;
 import harrow.client.Payload;
+import harrow.client.Stamp;
+import harrow.client.StoreEvent;
+import harrow.client.Value;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.nio.file.Files;
@@ -24,6 +27,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -176,6 +181,94 @@ class RecordTest {
     assertThatThrownBy(() -> start("hq")).hasMessageContaining("later version");
   }
 
+  /** B2190. */
+  @Test
+  void aKeyedMessageIsRecordedThoughItIsReplacedBeforeTheDiskTellsIt() throws IOException {
+    try (Recorder hq = start("hq")) {
+      hq.on(live(message(1, "open", false, Optional.of("ford"))));
+      hq.on(live(message(2, "closed", false, Optional.of("ford"))));
+      hq.on(new KeptEvent.Arrived(message(2, "closed", true, Optional.of("ford")), "2"));
+    }
+
+    assertThat(only("kept", export("hq")))
+        .map(it -> it.get("text").asText() + " " + it.get("seen").findValuesAsText("proved"))
+        .containsExactly("open [false]", "closed [true]");
+  }
+
+  /** B2191. */
+  @Test
+  void aPutIsOneEntryHoweverAndHoweverOftenItCame() throws IOException {
+    Payload text = new Payload.Text("closed");
+    Value value = new Value("ops", "ford", new Stamp("17"), "cy", false, text, Optional.empty());
+    try (Recorder hq = start("hq");
+        Recorder valley = start("valley")) {
+      hq.on(new StoreEvent.Changed(value));
+      nowMs++;
+      valley.on(new StoreEvent.Live((Event.Message) plain(1, "closed", false), value));
+      valley.on(new StoreEvent.Changed(value));
+    }
+    try (Recorder hq = start("hq")) {
+      hq.on(new StoreEvent.Changed(value));
+    }
+
+    assertThat(texts(export("hq"))).containsExactly("closed");
+    assertThat(Files.readAllLines(fileOf("hq"))).filteredOn(it -> it.contains("ford")).hasSize(1);
+    assertThat(only("value", export("hq", "valley")))
+        .map(it -> it.get("id").asText() + " " + it.get("seen").findValuesAsText("by"))
+        .containsExactly("v#1 [hq, valley]");
+  }
+
+  /** B2192. */
+  @Test
+  void plainAndKeptMessagesKeepTheOrderOfTheirViewThoughTheRecorderWasHeldUp() throws IOException {
+    try (Recorder hq = start("hq")) {
+      nowMs = 4000;
+      KeptMessage answer = message(1, "no", true, Optional.empty());
+      nowMs = 9000;
+      hq.on(plain(1, "may we cross?", true));
+      hq.on(live(answer));
+      hq.on(plain(3, "why?", true));
+      hq.on(new KeptEvent.Arrived(answer, "1"));
+    }
+
+    assertThat(texts(export("hq"))).containsExactly("may we cross?", "no", "why?");
+  }
+
+  /** B2193. */
+  @Test
+  void aRecordThatIsBehindEndsWhenItLastHadAll() throws IOException {
+    try (Recorder hq = start("hq")) {
+      nowMs = 19_000;
+      hq.onAlive(5000);
+      hq.on(plain(1, "sent at 6 s", true));
+    }
+
+    assertThat(only("end", export("hq"))).map(it -> seconds(it, "time")).containsExactly(5L);
+  }
+
+  /** B2194. */
+  @Test
+  void aFileThatFindsNoRoomIsSaidToHaveFoundNone() throws Exception {
+    try (Recorder hq = start("hq")) {
+      hq.on(kept(1, "map", true, Optional.of(new KeptFile("map.pdf", Long.MAX_VALUE, "00"))));
+      CountDownLatch tried = new CountDownLatch(1);
+      new FileFetcher(dir.resolve("hq"), "ops", null, hq, _ -> tried.countDown()).look();
+      assertThat(tried.await(1, TimeUnit.MINUTES)).isTrue();
+      assertThat(hq.owedFiles()).hasSize(1);
+    }
+
+    assertThat(only("kept", export("hq")).getFirst().at("/seen/0/no_copy").asText())
+        .contains("no space");
+  }
+
+  private KeptMessage message(int seq, String text, boolean proved, Optional<String> key) {
+    return message(seq, text, proved, key, Optional.empty());
+  }
+
+  private static KeptEvent live(KeptMessage message) {
+    return new KeptEvent.Live((Event.Message) plain(0, "", message.proved()), message);
+  }
+
   /** Tells it the messages after its cursor, up to that one. */
   private void follow(String site, int last) throws IOException {
     try (Recorder recorder = start(site)) {
@@ -202,21 +295,16 @@ class RecordTest {
   }
 
   private KeptEvent kept(int seq, String text, boolean proved, Optional<KeptFile> file) {
+    return new KeptEvent.Arrived(message(seq, text, proved, Optional.empty(), file), "" + seq);
+  }
+
+  private KeptMessage message(
+      int seq, String text, boolean proved, Optional<String> key, Optional<KeptFile> file) {
     Instant now = Instant.ofEpochMilli(nowMs);
-    return new KeptEvent.Arrived(
-        new KeptMessage(
-            "ops",
-            FEED + seq,
-            "cy",
-            proved,
-            now,
-            now,
-            false,
-            Duration.ofHours(1),
-            Optional.empty(),
-            file,
-            new Payload.Text(text)),
-        "" + seq);
+    Duration left = Duration.ofHours(1);
+    Payload payload = new Payload.Text(text);
+    return new KeptMessage(
+        "ops", FEED + seq, "cy", proved, now, now, false, left, key, file, payload);
   }
 
   private Path fileOf(String site) {
