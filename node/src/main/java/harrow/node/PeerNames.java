@@ -3,7 +3,6 @@ package harrow.node;
 import harrow.node.udp.Addresses;
 import harrow.protocol.api.Address;
 import java.net.UnknownHostException;
-import java.security.Security;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -127,9 +126,6 @@ final class PeerNames implements AutoCloseable {
   }
 
   private static List<Address> resolve(String name, Address listen) {
-    // The JDK would keep an answer for 30 s, and a failure for 10 s.
-    Security.setProperty("networkaddress.cache.ttl", "0");
-    Security.setProperty("networkaddress.cache.negative.ttl", "0");
     try {
       List<Address> all = Addresses.resolveAll(name);
       List<Address> usable = all.stream().filter(to -> Addresses.canSend(listen, to)).toList();

@@ -7,6 +7,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.net.UnknownHostException;
+import java.security.Security;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -52,6 +53,10 @@ public final class Addresses {
   /** The same with a name's other addresses, of both families. */
   public static List<Address> resolveAll(String text) throws UnknownHostException {
     InetSocketAddress named = split(text);
+    // The JDK would keep an answer for 30 s, and a failure for 10 s. It reads these at its first
+    // lookup of any name.
+    Security.setProperty("networkaddress.cache.ttl", "0");
+    Security.setProperty("networkaddress.cache.negative.ttl", "0");
     return Stream.of(InetAddress.getAllByName(named.getHostString()))
         .map(ip -> Address.of(ip.getAddress(), named.getPort()))
         .toList();
