@@ -3,6 +3,8 @@
 **The problem.** [Every start may be a restore](every-start-a-restore.md) left three cases in which a node must act although nobody in reach can check its disk. It then acted as if it knew.
 It fired a will that had been discarded (B1492), gave a returning client no gap (B1491), and let a leave give way with only a line in the log (B1490). All three were found by reading.
 
+**Since then** [B1491 has been mended](bugs/B1491-no-gap-after-a-lost-disk.md), and what follows of it is history.
+
 **The invariant.** Where an answer rests only on what an earlier run left, the answer itself says so.
 
 | answer | the two cases that look alike | what it says |
@@ -30,4 +32,4 @@ No other message has grown. A presumed will without a key takes one more byte.
 At first a member counted for how long it had held a join only within its own run, so a leave was also overruled once the members had restarted. That was seen on three real nodes. `HeldTimes` now keeps the time on disk, beside the fingerprint of the registration that it dates. The time for which a member's machine was off still does not count.
 MQTT 3.1.1 has no place for the will's mark.
 
-**Tests.** `UnheardWillTest.onlyAnEarlierRunsWillsArePresumed`, `StoreIT.aWillFiresHoweverItsOwnerEnds`, `GapsTest.aClientThatTheDiskHasLostIsToldOnlyIfItGivesItsPosition` and `OutlastingTest.aLeaveThatARebootHasLeftUndatedGivesWayAndSaysSo`.
+**Tests.** `UnheardWillTest.onlyAnEarlierRunsWillsArePresumed`, `StoreIT.aWillFiresHoweverItsOwnerEnds`, and `OutlastingTest.aLeaveThatARebootHasLeftUndatedGivesWayAndSaysSo`.

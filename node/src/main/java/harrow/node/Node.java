@@ -15,7 +15,6 @@ import harrow.node.settings.Settings;
 import harrow.node.settings.Source;
 import harrow.node.socket.ClientSocket;
 import harrow.node.socket.Self;
-import harrow.node.state.EarlierRuns;
 import harrow.node.state.NamedGroups;
 import harrow.node.state.StateDirectory;
 import harrow.node.store.MachineTime;
@@ -63,9 +62,10 @@ public final class Node {
   public static void run(Settings settings, Source source, boolean abandonsStore, Log log)
       throws IOException {
     try (Termination termination = Termination.install()) {
-      EarlierRuns earlier = new EarlierRuns(settings.state(), settings.spares());
-      warmUp(earlier);
-      run(settings, source, abandonsStore, new Company(settings, earlier), log, termination);
+      Past past = new Past(settings);
+      warmUp(past.hasRun());
+      past.markRun();
+      run(settings, source, abandonsStore, past, log, termination);
     }
   }
 
@@ -73,7 +73,7 @@ public final class Node {
       Settings settings,
       Source source,
       boolean abandonsStore,
-      Company company,
+      Past past,
       Log log,
       Termination termination)
       throws IOException {
@@ -113,14 +113,17 @@ public final class Node {
                           new Gauge(settings.identity().authority()),
                           state,
                           peers,
-                          company.isExpected(),
-                          listeners.andThen(log::record).andThen(company::hear),
+                          past.expectsOthers(),
+                          listeners.andThen(log::record).andThen(past::hear),
                           listeners.hasRoom(),
                           log),
                       names.unresolved(),
                       clock),
               saved -> state.whenSaved(ok -> running.join().submit(_ -> saved.accept(ok))));
       switchboard.useStore(store, settings.identity().authority(), Entropy.system());
+      if (past.mayHaveJoined()) {
+        switchboard.onEarlierJoin();
+      }
       switchboard.keepChats(settings.keptChats()::secondsFor);
       OwnCredential credential =
           new OwnCredential(
@@ -161,7 +164,7 @@ public final class Node {
               settings.socket(),
               selector,
               switchboard,
-              self(settings, credential, company, clock, troubles),
+              self(settings, credential, past, clock, troubles),
               log::warn)) {
         Loop loop = new Loop(selector, udp, clients, switchboard, clock);
         running.complete(loop);
@@ -310,11 +313,10 @@ public final class Node {
   /**
    * It comes before any join, since a cold member slows all its groups. The launcher asks for it.
    */
-  private static void warmUp(EarlierRuns earlier) {
+  private static void warmUp(boolean hasRun) {
     if (Boolean.getBoolean("harrow.drill")) {
       Log lost = new Log(new PrintStream(OutputStream.nullOutputStream(), true, UTF_8));
-      WarmUp.run(earlier.exist(), lost::record, System::nanoTime);
-      earlier.addThisOne();
+      WarmUp.run(hasRun, lost::record, System::nanoTime);
     }
   }
 
@@ -350,7 +352,7 @@ public final class Node {
   private static Self self(
       Settings settings,
       OwnCredential credential,
-      Company company,
+      Past past,
       Clock clock,
       Supplier<List<Trouble>> troubles) {
     Identity identity = settings.identity();
@@ -362,6 +364,6 @@ public final class Node {
         clock.startedMs(),
         troubles,
         settings.fleet().list() instanceof Path list ? list.toAbsolutePath().toString() : "",
-        company.isExpected());
+        past.expectsOthers());
   }
 }

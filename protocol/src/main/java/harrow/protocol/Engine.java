@@ -498,6 +498,12 @@ public final class Engine implements Protocol {
   }
 
   @Override
+  public void askAboutEarlierRuns(long nowUs, String group) {
+    moveTo(nowUs);
+    registrar.askAboutEarlierRuns(group);
+  }
+
+  @Override
   public void expectVisitor(String group, boolean expected) {
     registrar.lastMembership(group).expectVisitor(expected);
   }

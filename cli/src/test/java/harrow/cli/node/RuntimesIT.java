@@ -48,7 +48,8 @@ class RuntimesIT {
       line.awaitMembers(2);
 
       // It is looked up every 5 s, and the JDK would keep it for 30 s.
-      assertThat(Duration.ofNanos(System.nanoTime() - correctedNs)).isLessThan(Duration.ofSeconds(25));
+      assertThat(Duration.ofNanos(System.nanoTime() - correctedNs))
+          .isLessThan(Duration.ofSeconds(25));
     }
   }
 

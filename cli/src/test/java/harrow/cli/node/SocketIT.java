@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import harrow.cli.node.Machine.Device;
 import harrow.cli.node.Machine.Ended;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -35,6 +36,37 @@ class SocketIT {
         """;
     Ended socat = machine.run(requests, "socat", "-t60", "-", "UNIX-CONNECT:" + ana.socket);
     assertThat(socat.output()).containsSubsequence("hello", "view", "grüße", "stable");
+  }
+
+  @Test
+  void aVisitorWithoutAPositionIsToldOfARestartThatHasEmptiedTheDisk() throws Exception {
+    Device ana = machine.device("ana").start();
+    awaitMark(ana, "has-run");
+    ana.kill();
+    assertThat(visit(ana.start()))
+        .as("its very first join")
+        .contains("stable")
+        .doesNotContain("\"gap\"");
+    awaitMark(ana, "has-joined");
+    ana.kill();
+    machine.run("", "rm", "-r", ana.state.toString());
+
+    assertThat(visit(ana.start())).containsPattern("\"gap\".*\"reason\":\"rejoin\"");
+  }
+
+  private static void awaitMark(Device device, String name) throws InterruptedException {
+    while (!Files.exists(device.home.resolve(name))) {
+      Thread.sleep(20);
+    }
+  }
+
+  private String visit(Device device) throws Exception {
+    String requests =
+        """
+        {"op":"join","group":"ops","passing":true}
+        {"op":"send","group":"ops","ref":"1","text":"here"}
+        """;
+    return machine.run(requests, "socat", "-t60", "-", "UNIX-CONNECT:" + device.socket).output();
   }
 
   @Test

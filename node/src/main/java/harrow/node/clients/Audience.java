@@ -159,6 +159,13 @@ final class Audience {
     session.tell(left);
   }
 
+  /** Without a view, it is told with the first. */
+  void tellOfAbsence(Session session) {
+    if (view != null) {
+      tellOfAbsence(session, view);
+    }
+  }
+
   private void tellOfAbsence(Session session, Event.View current) {
     session
         .positions

@@ -127,6 +127,16 @@ final class Seat {
     }
   }
 
+  /** A client that had seemed new may have been here before, and is owed a gap. */
+  void tellOfReturn(Session session) {
+    if (holds(session)) {
+      session.positions.put(group, Position.UNSAID);
+      if (!waiting.contains(session)) {
+        audience.tellOfAbsence(session);
+      }
+    }
+  }
+
   /** Like a join, it is answered once a view has shown the others that the device belongs. */
   void endVisit(long nowUs, Session session, Notice.Belongs answer) {
     // A device that belonged before this visit is listed so already, and no view will come for it.

@@ -90,6 +90,11 @@ public final class Switchboard {
     store.start();
   }
 
+  /** The device has been in a group before this run, whatever its state directory shows. */
+  public void onEarlierJoin() {
+    returns.onEarlierJoin();
+  }
+
   public void reloadWith(Reloader source) {
     reloader = source;
   }
@@ -189,6 +194,7 @@ public final class Switchboard {
       tendSeats(nowUs);
     }
     nextUs = Math.min(nextUs, protocol.advance(nowUs));
+    nextUs = Math.min(nextUs, returns.advance(nowUs, this::tellOfReturn));
     nextUs = Math.min(nextUs, shutdown.advance(nowUs));
     long ownUs = store == null ? tendAtUs : Math.min(tendAtUs, store.dueUs());
     return Math.min(nextUs, Math.max(nowUs, ownUs));
@@ -230,12 +236,16 @@ public final class Switchboard {
     } else {
       session.wantKept(group, request.kept());
       boolean isUnsaid = request.after().equals(Optional.of(Position.UNSAID));
-      if (!isUnsaid || returns.mayBeReturning(group, request.passing())) {
+      boolean seemsNew = isUnsaid && !returns.mayBeReturning(group, request.passing());
+      if (!seemsNew) {
         request.after().ifPresent(heard -> session.positions.put(group, heard));
       }
       seat.join(nowUs, session, request.passing());
       if (isUnsaid && seat.holds(session)) {
         returns.onJoin(session, group, request.passing());
+      }
+      if (seemsNew && seat.holds(session)) {
+        returns.doubt(nowUs, session, group);
       }
       // A join that was refused must leave nothing behind.
       session.wantKept(group, request.kept() && seat.holds(session));
@@ -250,6 +260,12 @@ public final class Switchboard {
       }
     }
     tendSoon();
+  }
+
+  private void tellOfReturn(Session session, String group) {
+    if (seats.get(group) instanceof Seat seat) {
+      seat.tellOfReturn(session);
+    }
   }
 
   private Notice belonging(String group, String ref) {

@@ -11,10 +11,20 @@ import java.util.List;
  */
 public record EarlierRuns(Path state, List<Path> spares) {
   private static final String RAN = "has-run";
+  private static final String JOINED = "has-joined";
   private static final String MET = "has-met";
 
   public boolean exist() {
     return StateDirectory.wasUsed(state) || isMarked(RAN);
+  }
+
+  /** Whether one may have been in a group. One that left no mark at all may have done anything. */
+  public boolean mayHaveJoined() {
+    return isMarked(JOINED) || (exist() && !isMarked(RAN));
+  }
+
+  public Thread addJoin() {
+    return mark(JOINED);
   }
 
   /** Whether one has been in a view with another device. */

@@ -195,7 +195,8 @@ class GapsTest {
     "true, false, true",
     "true, true, true",
   })
-  void aVisitorIsNotTakenForAMemberThatWasCutOff(boolean passed, boolean passes, boolean gap) {
+  void untilARestartAVisitorIsNotTakenForAMemberThatWasCutOff(
+      boolean passed, boolean passes, boolean gap) {
     for (boolean restarts : List.of(false, true)) {
       String name = "cy-" + restarts;
       Client first = joinUnsaid(pair.add(name), passed);
@@ -206,30 +207,42 @@ class GapsTest {
 
       assertThat(gaps(joinUnsaid(node, passes)).contains("REJOIN []"))
           .as("a rejoin gap, if the node restarts: " + restarts)
-          .isEqualTo(gap);
+          .isEqualTo(gap || restarts);
     }
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void norIsAnybodyForAVisitorThatLeftBeforeARestart(boolean passes) {
-    joinUnsaid(pair.add("cy"), true).leave().await(Notice.Left.class);
-    pair.runFor(10_000);
-
-    assertThat(gaps(joinUnsaid(pair.restartLast("cy", true), passes))).isEmpty();
   }
 
   /** An old disk and a full one both leave the memory from before the client came. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aClientThatTheDiskHasLostIsToldOnlyIfItGivesItsPosition(boolean passes) {
+  void aClientThatTheDiskHasLostIsToldIfTheDeviceHasJoinedBefore(boolean passes) {
     Client before = joinUnsaid(pair.add("cy"), passes);
+    assertThat(gaps(before)).as("at the device's very first join").isEmpty();
     Position heard = new Position(before.all(Notice.View.class).getLast().view().view(), 0);
     Switchboard node = pair.restartLast("cy", false);
+    node.onEarlierJoin();
 
-    assertThat(gaps(joinUnsaid(node, passes))).as("of what may be a first join").isEmpty();
+    assertThat(gaps(joinUnsaid(node, passes))).containsExactly("REJOIN []");
     Client placed = pair.new Client(node).ask(new Request.Join(GROUP, Optional.of(heard), passes));
     assertThat(gaps(placed)).containsExactly("REJOIN []");
+    assertThat(gaps(pair.join(node))).as("of one that says that it is new").isEmpty();
+  }
+
+  /** Its machine has been set up afresh, and signs the very join that it signed before. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void orIfOnlyTheOtherMembersKnowThatItHas(boolean hasBelonged) {
+    ana.awaitMembers(1);
+    Switchboard lost = pair.add("cy");
+    if (hasBelonged) {
+      joinUnsaid(lost, false).awaitMembers(2);
+    }
+    pair.runFor(3_000_000);
+
+    Client back = joinUnsaid(pair.restartLast("cy", false), false);
+    back.awaitMembers(2);
+    pair.runFor(3_000_000);
+
+    assertThat(gaps(back)).isEqualTo(hasBelonged ? List.of("REJOIN []") : List.of());
   }
 
   @Test

@@ -146,6 +146,12 @@ public interface Protocol {
     return false;
   }
 
+  /**
+   * Asks the members whether this device belonged to the group before this run, in case its disk
+   * has lost that. If one says so, {@link #wasInEarlierRun} comes to hold.
+   */
+  default void askAboutEarlierRuns(long nowUs, String group) {}
+
   /** Notes on disk whether a client that is passing in that group may come back in a later run. */
   default void expectVisitor(String group, boolean expected) {}
 

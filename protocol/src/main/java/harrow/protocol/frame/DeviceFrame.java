@@ -16,7 +16,8 @@ public sealed interface DeviceFrame extends Frame {
         new Kind(3, Noted.class, in -> new Noted(in.text(), in.blob(), in.number())),
         new Kind(4, Challenge.class, in -> new Challenge(in.text(), in.id())),
         new Kind(5, StillGone.class, in -> new StillGone(in.text(), in.id())),
-        new Kind(6, Widened.class, in -> new Widened(in.blob())));
+        new Kind(6, Widened.class, in -> new Widened(in.blob())),
+        new Kind(7, Since.class, in -> new Since(in.text(), in.flag(), in.number())));
   }
 
   @Override
@@ -75,6 +76,14 @@ public sealed interface DeviceFrame extends Frame {
     @Override
     public void write(Writer out) {
       out.blob(credential);
+    }
+  }
+
+  /** For how long have you known that I belong to that group? Or the answer to that (G18). */
+  record Since(String group, boolean isAnswer, long knownMs) implements DeviceFrame {
+    @Override
+    public void write(Writer out) {
+      out.text(group).flag(isAnswer).number(knownMs);
     }
   }
 

@@ -145,6 +145,11 @@ final class JoinTimes {
     return station.boot.startedUs() + station.nowUs();
   }
 
+  /** For how long this node has known that another device belongs, or 0 if it does not. */
+  long ageUs(String device) {
+    return others.get(device) instanceof Join join ? Math.max(0, uptimeUs() - join.knownUs()) : 0;
+  }
+
   Seniority read() {
     return new Seniority(
         Map.copyOf(others),

@@ -9,6 +9,7 @@ import harrow.crypto.Revocation;
 import harrow.protocol.frame.DeviceFrame.Challenge;
 import harrow.protocol.frame.DeviceFrame.Noted;
 import harrow.protocol.frame.DeviceFrame.Resign;
+import harrow.protocol.frame.DeviceFrame.Since;
 import harrow.protocol.frame.DeviceFrame.StillGone;
 import harrow.protocol.frame.Frame;
 import harrow.protocol.link.Link;
@@ -56,6 +57,7 @@ public final class Registrar implements Service {
     final Disputes disputes;
     final CrossCheck crossCheck;
     final Unfinished unfinished;
+    final ForgottenJoin forgotten;
     final LastMembership last = new LastMembership(station.agenda);
 
     /** The devices that were last told that their leave stands here. */
@@ -74,6 +76,7 @@ public final class Registrar implements Service {
       crossCheck = new CrossCheck(station, links, Registrar.this, register);
       own = new OwnRegistration(station, register, last);
       unfinished = new Unfinished(register);
+      forgotten = new ForgottenJoin(station, group, startedUs);
     }
   }
 
@@ -83,6 +86,7 @@ public final class Registrar implements Service {
   private final Station station;
   private final Links links;
   private final String authority;
+  private final long startedUs;
   private final Uptimes uptimes;
   private final LinkedHashMap<String, Kept> byGroup = new LinkedHashMap<>();
   private final Map<String, List<byte[]>> tables;
@@ -102,6 +106,7 @@ public final class Registrar implements Service {
     this.links = links;
     this.exchange = exchange;
     this.disk = disk;
+    startedUs = station.nowUs();
     pacer = new Pacer(station.agenda, links);
     authority = station.identity.authority().fingerprint().substring(0, 8);
     tables = new LinkedHashMap<>(saved);
@@ -205,7 +210,13 @@ public final class Registrar implements Service {
   /** See {@link harrow.protocol.api.Protocol#wasInEarlierRun}. */
   public boolean wasInEarlierRun(String group, boolean passing) {
     return byGroup.get(group) instanceof Kept kept
-        && (passing ? kept.last.hadVisitor() : kept.hadJoined || kept.last.hadBelonged());
+        && (kept.forgotten.isShown()
+            || (passing ? kept.last.hadVisitor() : kept.hadJoined || kept.last.hadBelonged()));
+  }
+
+  /** See {@link harrow.protocol.api.Protocol#askAboutEarlierRuns}. */
+  public void askAboutEarlierRuns(String group) {
+    use(group).forgotten.ask();
   }
 
   Unfinished unfinished(String group) {
@@ -258,6 +269,20 @@ public final class Registrar implements Service {
       onChallenge(from, challenge);
     } else if (frame instanceof StillGone gone && byGroup.get(gone.group()) instanceof Kept kept) {
       kept.disputes.onStillGone(from, gone.nonce());
+    } else if (frame instanceof Since since && byGroup.get(since.group()) instanceof Kept kept) {
+      onSince(from, kept, since);
+    }
+  }
+
+  private void onSince(Link from, Kept kept, Since since) {
+    if (!from.mayJoin(since.group())) {
+      return;
+    }
+    if (since.isAnswer()) {
+      kept.forgotten.onAnswer(since.knownMs());
+    } else if (!from.isFlooded()) {
+      long knownMs = kept.register.joinTimes.ageUs(from.name()) / Agenda.MS;
+      new Since(since.group(), true, knownMs).sendTo(from);
     }
   }
 
@@ -334,6 +359,7 @@ public final class Registrar implements Service {
       endLostGrants();
       for (Kept kept : byGroup.values()) {
         takeBackNotes(kept);
+        kept.forgotten.poll(links);
         if (kept.own.hasNews()) {
           kept.own.review();
           kept.own.announce(links);

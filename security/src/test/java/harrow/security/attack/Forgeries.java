@@ -159,6 +159,7 @@ final class Forgeries {
             new DeviceFrame.Resign(GROUP, new byte[100]),
             new DeviceFrame.Challenge(GROUP, 1),
             new DeviceFrame.StillGone(GROUP, 1),
+            new DeviceFrame.Since(GROUP, true, 1),
             new DeviceFrame.Widened(new byte[150]),
             new DeviceFrame.Noted(GROUP, new byte[100], 0),
             new Vouch(GROUP, attempt, List.of(new Voucher(1, new byte[150], new byte[64]))),
