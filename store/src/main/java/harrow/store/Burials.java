@@ -1,7 +1,6 @@
 package harrow.store;
 
 import harrow.crypto.Credential;
-import harrow.protocol.wire.MalformedException;
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
 import harrow.store.kept.Lineage.Ref;
@@ -36,7 +35,8 @@ final class Burials {
     if (!tombstone.draft().key().startsWith(Keys.PREFIX)) {
       return;
     }
-    if (!(lastBuriedBy(tombstone) instanceof Ref last)) {
+    if (!(Keys.refsIn(tombstone).stream().findFirst().orElse(null) instanceof Ref last)) {
+      // It was signed by an earlier build.
       posts.feeds.of(author.name()).forEach(feed -> search(feed, Spans.MAX_SEQ));
     } else if (posts.feeds.find(last.of(author.name())) instanceof Feed feed) {
       if (feed.had.contains(last.seq())) {
@@ -45,15 +45,6 @@ final class Burials {
       } else {
         search(feed, last.seq());
       }
-    }
-  }
-
-  /** One that was signed in the store's format 4 or before does not say. */
-  private static @Nullable Ref lastBuriedBy(Content tombstone) {
-    try {
-      return Ref.read(new Reader(tombstone.draft().payload().bytes()));
-    } catch (MalformedException _) {
-      return null;
     }
   }
 
@@ -82,6 +73,7 @@ final class Burials {
   private void removeIfBuried(@Nullable HeldPost held) {
     if (held != null && posts.keys.isBuried(held.feed(), held.post())) {
       posts.removeReplaced(held);
+      posts.keys.onGone(held.feed(), held.post());
       onEnded(held.feed(), held.post(), List.of());
       posts.order.stir(held.feed());
     }

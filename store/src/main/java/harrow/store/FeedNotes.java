@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * message can be read without its feed's header, so that is there twice.
  */
 final class FeedNotes {
+  /** So many of a forgotten feed's are noted. Lower ones may be taken again. */
+  private static final int MAX_ENDED_RANGES = 64;
+
   private final Records records;
   private final PostStorage rows;
 
@@ -148,6 +151,31 @@ final class FeedNotes {
       ignore(feed.key());
     } else {
       eraseNotes(feed.key());
+      noteEnds(feed);
+    }
+  }
+
+  /**
+   * A holder that is switched off for longer than a feed is remembered may teach it afresh (H15).
+   */
+  private void noteEnds(Feed feed) {
+    if (!feed.isFile() && feed.extent.lastSeq > 0) {
+      Writer out = new Writer(16);
+      List.of(feed.had, feed.gone, feed.gaps.expired)
+          .forEach(numbers -> numbers.highest(MAX_ENDED_RANGES).write(out));
+      records.shelf.putNote(NoteKinds.FORGOTTEN_FEED, feed.key(), out.toBytes());
+    }
+  }
+
+  private void recallEnds(Feed bare) {
+    if (records.shelf.note(NoteKinds.FORGOTTEN_FEED, bare.key()) instanceof byte[] note) {
+      Reader in = new Reader(note);
+      List.of(bare.had, bare.gone, bare.gaps.expired)
+          .forEach(numbers -> numbers.addAll(Spans.readAll(in)));
+      bare.expiredSeq = bare.gone.last();
+      bare.mournedSeq = bare.expiredSeq;
+      bare.replaced.onRecalled();
+      records.shelf.removeNote(NoteKinds.FORGOTTEN_FEED, bare.key());
     }
   }
 
@@ -164,6 +192,7 @@ final class FeedNotes {
   void revive(Feed bare) {
     dead.remove(bare.key());
     ignored.remove(bare.key());
+    recallEnds(bare);
     countRows(bare);
   }
 

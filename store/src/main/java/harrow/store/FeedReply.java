@@ -141,7 +141,7 @@ final class FeedReply {
       return new Spans();
     }
     return theirs != null && theirs.dormant()
-        ? feed.replaced.all(theirs.unwanted(), posts.rows)
+        ? feed.replaced.withHad(theirs.unwanted(), posts.rows)
         : feed.replaced.besides(theirs == null ? new Spans() : theirs.unwanted(), posts.rows);
   }
 

@@ -26,11 +26,14 @@ import org.jspecify.annotations.Nullable;
  * conflict lasts for as long as either does, even where the other is not held.
  *
  * <p>A tombstone has the form of a claim without a claimant, so that it is carried and never shown.
- * Its name is a hash, so it also says which message it buries last, for {@link Burials}.
+ * Its name is a hash, so it also {@linkplain #refsIn names messages}.
  */
 final class Keys {
   /** The name of every tombstone begins with it. */
   static final String PREFIX = "kept ";
+
+  /** A stolen author's tombstones may name each other. Beyond so many, a conflict stands. */
+  private static final int MAX_HEIRS = 16;
 
   /** Each hour, those beyond this are forgotten, the oldest first. */
   private static final int MAX_EXPIRED = 16 << 10;
@@ -95,17 +98,26 @@ final class Keys {
       rivals.add(Ref.read(new Reader(note)));
     }
     if (tombstone(feed.author, nameOf(author, scope, post.body().key())) instanceof Held word) {
-      try {
-        rivals.add(Ref.read(new Reader(word.record().content().draft().payload().bytes())));
-      } catch (MalformedException _) {
-        // Only a stolen author signs such a thing, and it must not stop the group's readers.
-      }
+      refsIn(word.record().content()).stream().limit(1).forEach(rivals::add);
     }
     return rivals.stream()
+        .flatMap(ref -> Stream.ofNullable(heirOf(feed.author, ref, post.body().key())))
+        .filter(ref -> !covers(namesOf(feed, post), ref))
         .distinct()
-        .filter(ref -> !isBuried(feed.author, ref, post.body().key()))
         .map(ref -> ref.of(author))
         .toList();
+  }
+
+  /** That message or, if it is buried, the one that its tombstone gives in its place. */
+  private @Nullable Ref heirOf(Credential author, Ref first, String key) {
+    Ref ref = first;
+    for (int left = MAX_HEIRS; left > 0 && ref != null && isBuried(author, ref, key); left--) {
+      ref =
+          tombstone(author, burialOf(author, ref, key)) instanceof Held held
+              ? refsIn(held.record().content()).stream().skip(1).findFirst().orElse(null)
+              : null;
+    }
+    return ref;
   }
 
   private List<HeldPost> heldBeside(Feed feed, Post post) {
@@ -136,11 +148,12 @@ final class Keys {
   List<Ref> replace(Feed feed, String key, long untilUs) {
     Map<Long, Ref> names = new LinkedHashMap<>();
     List<HeldPost> held = held(feed.author.name(), key);
+    Ref next = new Ref(feed.header.nonce(), feed.extent.lastSeq + 1);
     for (HeldPost each : held) {
       names.merge(each.feed().header.nonce(), refOf(each.feed(), each.post()), Keys::later);
       namesOf(each.feed(), each.post()).forEach(ref -> names.merge(ref.nonce(), ref, Keys::later));
       if (each.row().dueUs() > untilUs || feeds.entitlement.dropsAny(each.feed(), feed)) {
-        bury(each.feed(), each.post(), each.row().dueUs());
+        bury(each.feed(), each.post(), next, each.row().dueUs());
       }
     }
     if (expired(key) instanceof Expired last) {
@@ -152,7 +165,7 @@ final class Keys {
     for (Ref ref : all.subList(named, all.size())) {
       held.stream()
           .filter(each -> mayBeHeld(ref, each.post().body().keepS()))
-          .forEach(each -> bury(ref, key, each.row().dueUs()));
+          .forEach(each -> bury(ref, key, next, each.row().dueUs()));
     }
     return all.subList(0, named);
   }
@@ -208,7 +221,7 @@ final class Keys {
       return;
     }
     if (isReplaced) {
-      bury(feed, lost, untilUs);
+      bury(feed, lost, null, untilUs);
     } else if (rival != null) {
       sign(nameOf(feed.author.name(), rivalScope(feed, lost), key), 1, encode(rival), untilUs);
     }
@@ -222,16 +235,20 @@ final class Keys {
     return names.stream().anyMatch(ref -> ref.nonce() == other.nonce() && ref.seq() >= other.seq());
   }
 
-  /** The others with that message's key stay in conflict with it, although it has expired. */
-  void onExpired(Feed feed, Post post) {
-    if (isBuried(feed, post)) {
+  /**
+   * That message has expired or been buried. The others with its key stay in conflict with it, or
+   * with the one that has replaced it and may never come.
+   */
+  void onGone(Feed feed, Post post) {
+    if (!(heirOf(feed.author, refOf(feed, post), post.body().key()) instanceof Ref rival)
+        || (post.lineage() == null && isBuried(feed, post))) {
       return;
     }
     for (HeldPost other : heldBeside(feed, post)) {
       records.shelf.putNote(
           NoteKinds.EXPIRED_RIVAL,
           idOf(feed.author.name(), rivalScope(other.feed(), other.post()), post.body().key()),
-          encode(refOf(feed, post)));
+          encode(rival));
     }
   }
 
@@ -258,7 +275,12 @@ final class Keys {
   }
 
   void forgetOldest() {
-    for (int kind : List.of(NoteKinds.EXPIRED_KEY, NoteKinds.EXPIRED_RIVAL, NoteKinds.ENDED_KEY)) {
+    for (int kind :
+        List.of(
+            NoteKinds.EXPIRED_KEY,
+            NoteKinds.EXPIRED_RIVAL,
+            NoteKinds.ENDED_KEY,
+            NoteKinds.FORGOTTEN_FEED)) {
       records.shelf.notes(kind).reversed().stream()
           .skip(MAX_EXPIRED)
           .forEach(id -> records.shelf.removeNote(kind, id));
@@ -279,7 +301,7 @@ final class Keys {
   }
 
   private boolean isBuried(Credential author, Ref ref, String key) {
-    return buries(nameOf(author.name(), "feed " + ref.nonce(), key), author, ref.seq());
+    return buries(burialOf(author, ref, key), author, ref.seq());
   }
 
   private boolean buries(String name, Credential author, long place) {
@@ -288,10 +310,14 @@ final class Keys {
             || succession(tombstone.author(), author) > 0);
   }
 
-  /** It and all that it has replaced fall, although some device may hold them until then. */
-  private void bury(Feed feed, Post post, long untilUs) {
+  /**
+   * It and all that it has replaced fall, although some device may hold them until then.
+   *
+   * @param next the message that replaces it, if that is being sent now
+   */
+  private void bury(Feed feed, Post post, @Nullable Ref next, long untilUs) {
     String key = post.body().key();
-    namesOf(feed, post).forEach(ref -> bury(ref, key, untilUs));
+    namesOf(feed, post).forEach(ref -> bury(ref, key, next, untilUs));
     if (post.lineage() == null) {
       namesOfFormat3(feed.author, key)
           .forEach(name -> sign(name, post.timeUs() + 1, new byte[0], untilUs));
@@ -299,9 +325,26 @@ final class Keys {
   }
 
   /** In place of a time, its stamp has the number up to which it buries. */
-  private void bury(Ref ref, String key, long untilUs) {
-    String name = nameOf(records.self().name(), "feed " + ref.nonce(), key);
-    sign(name, ref.seq() + 1, encode(ref), untilUs);
+  private void bury(Ref ref, String key, @Nullable Ref next, long untilUs) {
+    Writer out = new Writer(32).raw(encode(ref)).raw(next == null ? new byte[0] : encode(next));
+    sign(burialOf(records.self(), ref, key), ref.seq() + 1, out.toBytes(), untilUs);
+  }
+
+  /** The messages that a tombstone names: the last that it buries, and perhaps its replacement. */
+  static List<Ref> refsIn(Content tombstone) {
+    List<Ref> refs = new ArrayList<>();
+    try {
+      for (Reader in = new Reader(tombstone.draft().payload().bytes()); in.remaining() > 0; ) {
+        refs.add(Ref.read(in));
+      }
+    } catch (MalformedException _) {
+      // Only a stolen author signs such a thing, and it must not stop the group's readers.
+    }
+    return refs;
+  }
+
+  private String burialOf(Credential author, Ref ref, String key) {
+    return nameOf(author.name(), "feed " + ref.nonce(), key);
   }
 
   private void sign(String name, long place, byte[] payload, long untilUs) {

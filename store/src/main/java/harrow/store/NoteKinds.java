@@ -12,6 +12,7 @@ public final class NoteKinds {
   static final int CLOCK = 7;
   static final int REVOCATION = 8;
   static final int FEED_HEADER = 9;
+  static final int FORGOTTEN_FEED = 54;
   static final int FEED_RUN_STATE = 40;
   static final int PROOFS = 41;
   static final int PARITY = 48;

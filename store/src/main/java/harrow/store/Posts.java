@@ -334,8 +334,10 @@ final class Posts {
     return found.isEmpty() ? null : found.getFirst();
   }
 
-  /** A message with that number has expired, here or at a neighbour. */
+  /** That is the highest number of which a neighbour knows that it has expired. */
   void onExpired(Feed feed, long seq) {
+    // The feed may not have been on offer here when that neighbour last asked.
+    owesOffer |= feed.count == 0 && seq < feed.expiredSeq;
     if (noteExpired(feed, seq)) {
       feeds.touch(feed);
     }
@@ -461,7 +463,7 @@ final class Posts {
 
   private void afterExpiry(Feed feed, Post post) {
     if (!Keys.of(feed, post).isEmpty()) {
-      keys.onExpired(feed, post);
+      keys.onGone(feed, post);
       burials.onEnded(feed, post, List.of());
       if (isOwn(feed)) {
         keys.onOwnExpired(feed, post);

@@ -36,8 +36,18 @@ final class Replaced {
     }
   }
 
+  /** Its feed had been forgotten, and with it which of its lowest numbers had expired. */
+  void onRecalled() {
+    expired.addAll(feed.gone);
+    expired.add(1, feed.gone.isEmpty() ? 0 : feed.gone.nextPresent(0));
+  }
+
   /** As many as fit a reply, apart from those. */
   Spans besides(Spans unwanted, PostStorage rows) {
+    return allBesides(unwanted, rows).highest(Spans.MAX_SPANS);
+  }
+
+  Spans allBesides(Spans unwanted, PostStorage rows) {
     Spans found = feed.had.copy();
     found.addAll(excused);
     found.removeAll(unwanted);
@@ -45,11 +55,11 @@ final class Replaced {
     if (!found.isEmpty()) {
       found.removeAll(rows.numbersIn(feed.key()));
     }
-    return found.highest(Spans.MAX_SPANS);
+    return found;
   }
 
-  /** The same, and as far as there is room, also those which the asker has had. */
-  Spans all(Spans unwanted, PostStorage rows) {
+  /** Those of {@link #besides}, and as far as there is room, those which the asker has had. */
+  Spans withHad(Spans unwanted, PostStorage rows) {
     Spans found = besides(unwanted, rows);
     found.addAll(besides(new Spans(), rows).highest(Spans.MAX_SPANS - found.ranges()));
     return found;

@@ -1,5 +1,6 @@
 package harrow.node.store;
 
+import static harrow.protocol.station.Agenda.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.node.store.Camp.Node;
@@ -81,6 +82,20 @@ class ConsumerGapsTest extends KeptCamp {
     acknowledgeGap(gap);
     assertThat(unread(cy)).containsExactly("unhandled");
     assertThat(told(cy)).as("a follower's").contains("gap [ana]");
+  }
+
+  @Test
+  void thousandsOfReplacedMessagesAmongLastingOnesAreNoGap() {
+    send(ana, "unhandled", HOUR_S, "first");
+    ana.tell(replica -> {
+      for (int i = 0; i < 2100; i++) {
+        send(ana, replica, "old", HOUR_S, "key " + i);
+        send(ana, replica, "new", HOUR_S, "key " + i);
+      }
+    });
+    acknowledge(ana, send(ana, "ping", 3, "last").id("ana"));
+    camp.runFor(20 * SECOND);
+    assertThat(unread(ana).stream().distinct()).containsExactly("unhandled", "new");
   }
 
   @Test

@@ -4,6 +4,7 @@ import static harrow.protocol.station.Agenda.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.node.store.Camp.Node;
+import harrow.store.PostReader;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -86,6 +87,25 @@ class FinalFateTest extends KeptCamp {
   }
 
   @Test
+  void aVisitorThatWasOffForWeeksBringsNothingOfAForgottenFeedBack() {
+    meet(List.of(ana, bo), List.of(cy), List.of());
+    var order = send(ana, "order");
+    List.of(bo, cy).forEach(node -> deliver(ana, order, node));
+    cy.kill();
+    meet(List.of(ana, bo), List.of());
+    deliver(ana, send(ana, "later"), bo);
+    camp.link(ana, bo);
+    for (int day = 0; day < 30; day++) {
+      skip(24 * HOUR_S);
+    }
+    ana.kill();
+    cy.reboot();
+    meet(List.of(bo), List.of(cy), List.of());
+    assertNeverHolds(bo, cy);
+    assertThat(held(cy)).as("at the holder, which has heard of the expiry").isEmpty();
+  }
+
+  @Test
   void aDeviceThatRejoinsDropsWhatWasReplacedMeanwhile() {
     deliver(ana, send(ana, "open", HOUR_S, KEY), cy);
     meet(List.of(ana, bo), List.of(), List.of(cy));
@@ -122,6 +142,25 @@ class FinalFateTest extends KeptCamp {
     camp.link(ana, bo, cy);
     camp.runFor(30 * SECOND);
     assertThat(List.of(held(ana), held(bo))).containsOnly(List.of("closed"));
+  }
+
+  @Test
+  void aConflictOutlastsARivalThatIsReplacedByAMessageWhichNeverComes() throws IOException {
+    deliver(ana, send(ana, "open", HOUR_S, KEY), bo);
+    empty(ana, 0);
+    deliver(ana, send(ana, "deep", HOUR_S, KEY), bo);
+    var closed = send(ana, "closed", 5, KEY);
+    skip(10);
+    camp.link(ana, cy);
+    camp.settle();
+    ana.kill();
+    meet(List.of(bo, cy), List.of());
+    camp.link(bo, cy);
+    camp.runFor(20 * SECOND);
+    assertThat(after(bo, null).entries())
+        .filteredOn(PostReader.Message.class::isInstance)
+        .map(open -> ((PostReader.Message) open).conflicts())
+        .containsExactly(List.of(closed.id("ana")));
   }
 
   private void assertNeverHolds(Node node, Node holder) {
