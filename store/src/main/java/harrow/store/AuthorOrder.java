@@ -149,7 +149,10 @@ final class AuthorOrder {
   /** Gives a new message its arrival, or has it wait. */
   long admit(Feed feed, Post post, boolean late, long freshUntilUs) {
     String author = feed.author.name();
-    if (waits.containsKey(author) || feed.inFlight.contains(post.seq()) || !follows(feed, post)) {
+    if (waits.containsKey(author)
+        || feed.inFlight.contains(post.seq())
+        || !follows(feed, post)
+        || gaps.skipsAnEnd(feed, post, freshUntilUs)) {
       Wait wait = await(author, late || post.seq() == 1 ? 0 : FIRST_GAP_US);
       wait.cameLive |= !late;
       wait.laterFromUs = Math.min(wait.laterFromUs, post.timeUs());
@@ -434,7 +437,9 @@ final class AuthorOrder {
         if (held.feed().inFlight.contains(held.post().seq())) {
           return false;
         }
-        boolean follows = follows(held.feed(), held.post());
+        boolean follows =
+            follows(held.feed(), held.post())
+                && !gaps.skipsAnEnd(held.feed(), held.post(), freshUntilUs(held));
         if (!follows && !isNext(author, wait, held.post(), allBeforeUs)) {
           stopAt(held, wait, messages > 0);
           return false;
@@ -488,7 +493,7 @@ final class AuthorOrder {
     boolean isOutOfReach = !hasAuthorsWord(wait, post.timeUs()) && !author.equals(self);
     if (wait.listing instanceof Listing listing
         && listing.showsNoneBetween(toldUpToUs(author), post.timeUs())) {
-      gaps.excuse(held.feed(), post, listing);
+      gaps.excuse(held.feed(), post, freshUntilUs(held), listing);
     }
     gaps.beforeSkip(held.feed(), post, isOutOfReach);
     if (isOutOfReach) {
@@ -499,9 +504,13 @@ final class AuthorOrder {
     }
   }
 
+  private long freshUntilUs(HeldPost held) {
+    return Freshness.load(held.freshness(), records.shelf);
+  }
+
   private void letThrough(HeldPost held) {
     PostStorage.Row row = held.row();
-    long freshUntilUs = Freshness.load(held.freshness(), records.shelf);
+    long freshUntilUs = freshUntilUs(held);
     gaps.beforeTelling(held.feed(), held.post(), freshUntilUs);
     forks.onTurn(
         held.feed(), held.post(), held.late(), freshUntilUs, releasedUs(held.feed().author.name()));

@@ -16,7 +16,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Raises a gap for every kept message that this device is owed and that its readers go without,
@@ -88,68 +87,97 @@ final class KeptGaps {
     }
   }
 
-  /** Takes the author's word for the numbers just before that message, which it does not list. */
-  void excuse(Feed feed, Post post, Listing listing) {
-    if (listing.lossless().get(feed.header.nonce()) instanceof Listing.Run run
-        && feed.replaced.canBeAny()
-        && !feed.gaps.raised.containsKey(DAMAGED)) {
-      Spans skipped = new Spans();
-      long lastHadSeq = feed.had.downFrom(post.seq() - 1, 1).last();
-      skipped.add(
-          Math.max(lastHadSeq + 1, run.firstSeq()), Math.min(post.seq() - 1, run.lastSeq()));
-      posts.onReplaced(feed, skipped);
-    }
-  }
-
-  /**
-   * That message is about to be told. It follows the last that its author's disk had, and so may
-   * still skip the end of another feed.
-   */
-  void beforeTelling(Feed feed, Post post, long freshUntilUs) {
-    String author = feed.author.name();
-    long lifeUs = post.body().keepS() * SECOND;
-    toldSentUs.merge(
-        author, Freshness.sentFromUs(freshUntilUs, lifeUs, posts.records.nowUs()), Math::max);
-    for (Feed other : posts.feeds.of(author)) {
-      if (!other.equals(feed) && passEnd(other, post)) {
-        judge(other, false);
+  /** Takes the author's word for what that message skips, none of which it has listed. */
+  void excuse(Feed feed, Post post, long freshUntilUs, Listing listing) {
+    for (Feed each : posts.feeds.of(feed.author.name())) {
+      if (!(listing.fates().get(each.header.nonce()) instanceof Fates fates)) {
+        continue;
+      }
+      posts.onExpired(each, fates.expired());
+      long endSeq = each.equals(feed) ? post.seq() - 1 : endBefore(each, post, freshUntilUs);
+      if (each.replaced.canBeAny() && !each.gaps.raised.containsKey(DAMAGED)) {
+        Spans skipped = new Spans();
+        long firstSeq = each.had.downFrom(endSeq, 1).last() + 1;
+        skipped.add(Math.max(firstSeq, fates.firstSeq()), Math.min(endSeq, fates.lastSeq()));
+        posts.onReplaced(each, skipped);
       }
     }
   }
 
-  /** That feed goes further than was known. */
+  /**
+   * Whether that message skips the end of another feed, of which there is no word. It may although
+   * it follows the last that its author held, since that one's disk may have lost later ones.
+   */
+  boolean skipsAnEnd(Feed feed, Post post, long freshUntilUs) {
+    for (Feed other : posts.feeds.of(feed.author.name())) {
+      long endSeq = other.equals(feed) ? 0 : endBefore(other, post, freshUntilUs);
+      if (endSeq > other.gaps.passedSeq) {
+        Spans end = lacking(other, Math.max(other.had.last(), other.gaps.passedSeq) + 1, endSeq);
+        end.removeAll(other.gone);
+        if (!end.isEmpty()) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** That message is about to be told, whether or not it has waited. */
+  void beforeTelling(Feed feed, Post post, long freshUntilUs) {
+    String author = feed.author.name();
+    for (Feed other : posts.feeds.of(author)) {
+      if (!other.equals(feed) && pass(other, endBefore(other, post, freshUntilUs))) {
+        judge(other, false);
+      }
+    }
+    toldSentUs.merge(author, sentFromUs(post, freshUntilUs), Math::max);
+  }
+
+  /** That feed goes further than was known, and perhaps a later message has been told. */
   void onExtent(Feed feed) {
-    var _ = !feed.isFile() && passEnd(feed, null);
+    long sinceUs = toldSentUs.getOrDefault(feed.author.name(), Long.MIN_VALUE);
+    if (!feed.isFile()
+        && feed.extent.lastSentUs < sinceUs
+        && lacksUpTo(feed, feed.extent.lastSeq)) {
+      pass(feed, feed.extent.lastSeq);
+    }
   }
 
   /**
-   * Returns whether its last messages are lacking, and surely older than one that is told. Either
-   * their ages show that, or that message names them.
+   * The last number of a feed whose end is lacking, and surely older than that message, or else 0.
+   * Either their ages show that, or the message names it.
    */
-  private boolean passEnd(Feed feed, @Nullable Post next) {
+  private long endBefore(Feed feed, Post next, long freshUntilUs) {
     long endSeq = 0;
-    if (feed.extent.lastSentUs < toldSentUs.getOrDefault(feed.author.name(), Long.MIN_VALUE)) {
+    if (feed.extent.lastSentUs < sentFromUs(next, freshUntilUs)) {
       endSeq = feed.extent.lastSeq;
-    } else if (next != null
-        && next.lineage() != null
-        && next.lineage().previous() instanceof Lineage.Ref ref
-        && ref.nonce() == feed.header.nonce()
-        && !feed.replaced.canBeAny()) {
+    } else if (next.lineage() instanceof Lineage lineage
+        && lineage.previous() instanceof Lineage.Ref ref
+        && ref.nonce() == feed.header.nonce()) {
       endSeq = ref.seq();
     }
-    long passedSeq = feed.gaps.passedSeq;
-    if (endSeq > feed.had.last() && !feed.gaps.raised.containsKey(DAMAGED)) {
-      pass(feed, endSeq);
-    }
-    return feed.gaps.passedSeq > passedSeq;
+    return lacksUpTo(feed, endSeq) ? endSeq : 0;
   }
 
-  private void pass(Feed feed, long seq) {
-    if (seq > feed.gaps.passedSeq && !lacking(feed, feed.gaps.passedSeq + 1, seq).isEmpty()) {
+  /** What was damaged here has had its gap, and may have been told. */
+  private static boolean lacksUpTo(Feed feed, long endSeq) {
+    return endSeq > feed.had.last() && !feed.gaps.raised.containsKey(DAMAGED);
+  }
+
+  private long sentFromUs(Post post, long freshUntilUs) {
+    return Freshness.sentFromUs(freshUntilUs, post.body().keepS() * SECOND, posts.records.nowUs());
+  }
+
+  /** Returns whether that skips any for the first time. */
+  private boolean pass(Feed feed, long seq) {
+    boolean skips =
+        seq > feed.gaps.passedSeq && !lacking(feed, feed.gaps.passedSeq + 1, seq).isEmpty();
+    if (skips) {
       feed.gaps.passedSeq = seq;
       posts.feeds.touch(feed);
       onNews(feed);
     }
+    return skips;
   }
 
   /** A reader that has yet to pass that arrival will find nothing there. */

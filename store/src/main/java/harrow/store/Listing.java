@@ -2,11 +2,8 @@ package harrow.store;
 
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
-import harrow.store.kept.Spans;
-import java.util.Comparator;
 import java.util.Map;
 import java.util.NavigableSet;
-import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
@@ -15,7 +12,7 @@ import java.util.TreeSet;
  *
  * @param whole whether the author has caught up, and so knows that its disk lacks none
  * @param omittedAgeMs the age of its last message whose list leaves that member out (H11)
- * @param lossless by the nonces of its keyed feeds, numbers that it holds unless they were replaced
+ * @param fates by the nonces of its feeds
  */
 record Listing(
     long afterUs,
@@ -23,15 +20,11 @@ record Listing(
     boolean whole,
     NavigableSet<Long> times,
     long omittedAgeMs,
-    Map<Long, Run> lossless) {
+    Map<Long, Fates> fates) {
   /** So many fit a piece. */
   private static final int MAX_TIMES = 128;
 
-  private static final int MAX_RUNS = 8;
-
   static final long NONE_OMITTED = LiveRecord.MAX_AGE_MS;
-
-  record Run(long firstSeq, long lastSeq) {}
 
   record Question(String asker, long afterUs, long upToUs) {
     /** Asks for no listing, but who knows the polled message to be older than that (H11). */
@@ -91,35 +84,7 @@ record Listing(
       }
     }
     return new Listing(
-        asked.afterUs, upToUs, whole, times, omittedAgeMs, lossless(posts, self, asked));
-  }
-
-  private static Map<Long, Run> lossless(Posts posts, String self, Question asked) {
-    Map<Long, Run> runs = new TreeMap<>();
-    posts.feeds.of(self).stream()
-        .filter(feed -> feed.replaced.canBeAny() && feed.latestUs > asked.afterUs)
-        .filter(feed -> !feed.had.isEmpty() && posts.feeds.mayGive(feed, asked.asker))
-        .sorted(Comparator.comparingLong(feed -> -feed.latestUs))
-        .limit(MAX_RUNS)
-        .forEach(feed -> runs.put(feed.header.nonce(), losslessOf(posts, feed)));
-    return runs;
-  }
-
-  /** Those after the last that this disk lacks, or whose time is over. */
-  private static Run losslessOf(Posts posts, Feed feed) {
-    long nowUs = posts.records.nowUs();
-    long[] lostSeq = {Math.max(feed.expiredSeq, feed.had.highest(1).nextPresent(0) - 1)};
-    posts.rows.dueBy(
-        nowUs + AuthorOrder.READING_US,
-        row -> {
-          if (row.feed() == feed.key() && HeldPost.of(feed, row).leftUs(nowUs) == 0) {
-            lostSeq[0] = Math.max(lostSeq[0], row.seq());
-          }
-          return true;
-        });
-    return new Run(
-        Math.min(lostSeq[0] + 1, Spans.MAX_SEQ),
-        lostSeq[0] < feed.had.last() ? feed.had.last() : 0);
+        asked.afterUs, upToUs, whole, times, omittedAgeMs, Fates.of(posts, self, asked));
   }
 
   private static boolean willCome(Posts posts, HeldPost held) {
@@ -143,8 +108,7 @@ record Listing(
       out.number(timeUs - lastUs);
       lastUs = timeUs;
     }
-    out.number(lossless.size());
-    lossless.forEach((nonce, run) -> out.id(nonce).number(run.firstSeq).number(run.lastSeq));
+    Fates.write(fates, out);
     if (omittedAgeMs != NONE_OMITTED) {
       out.number(omittedAgeMs);
     }
@@ -160,11 +124,8 @@ record Listing(
       timeUs += in.number();
       times.add(timeUs);
     }
-    Map<Long, Run> lossless = new TreeMap<>();
-    for (int left = in.upTo(MAX_RUNS); left > 0; left--) {
-      lossless.put(in.id(), new Run(in.upTo(Spans.MAX_SEQ), in.upTo(Spans.MAX_SEQ)));
-    }
+    Map<Long, Fates> fates = Fates.read(in);
     long omittedAgeMs = in.remaining() == 0 ? NONE_OMITTED : LiveRecord.readAgeMs(in);
-    return new Listing(afterUs, upToUs, whole, times, omittedAgeMs, lossless);
+    return new Listing(afterUs, upToUs, whole, times, omittedAgeMs, fates);
   }
 }

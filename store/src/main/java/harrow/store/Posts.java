@@ -343,6 +343,13 @@ final class Posts {
     }
   }
 
+  /** Takes an author's word that those very messages have expired. */
+  void onExpired(Feed feed, Spans numbers) {
+    if (mayHold(feed) && timeOff.onExpired(feed, numbers)) {
+      var _ = noteExpired(feed, numbers.last());
+    }
+  }
+
   private boolean noteExpired(Feed feed, long seq) {
     boolean isNews = seq > feed.expiredSeq && !feed.isFile();
     if (isNews) {
@@ -449,8 +456,11 @@ final class Posts {
           return due.add(row) && bytes[0] < BATCH_BYTES && due.size() < BATCH_ROWS;
         });
     for (PostStorage.Row row : due) {
+      Feed feed = feeds.find(row.feed());
+      // The others may never have had it, and be waiting for word of it.
+      owesOffer |= feed != null && !feed.isFile() && feed.unshared.contains(row.seq());
       remove(row);
-      if (feeds.find(row.feed()) instanceof Feed feed) {
+      if (feed != null) {
         Post post = HeldPost.of(feed, row).post();
         proofs.onExpired(feed, post);
         if (!feed.isFile()) {

@@ -141,9 +141,45 @@ class KeptGapsTest extends KeptCamp {
     assertThat(List.of(lacking(bo), lacking(cy))).containsOnly(List.of());
   }
 
-  /** Nobody makes an offer for it. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "a key"})
+  void oneThatHadNoLiveCopyAndHasExpiredIsNotOutOfReach(String key) {
+    camp.link(ana, bo, cy);
+    camp.settle();
+    sendLive("first", HOUR_S, key.isEmpty() ? "" : "first", true);
+    sendLive("second", 3, key, false);
+    camp.settle();
+    sendLive("third", HOUR_S, key.isEmpty() ? "" : "third", true);
+    camp.settle();
+    assertThat(List.of(told(bo), told(cy))).containsOnly(List.of("first", "gap [ana]", "third"));
+  }
+
+  @Test
+  void norIsTheEndOfAFeedThatWasOnItsWayWhenItExpired() {
+    for (int i = 0; i < 20; i++) {
+      send(ana, "%-60000d".formatted(i), 60, "");
+    }
+    camp.link(ana, bo);
+    while (held(bo).isEmpty()) {
+      camp.runFor(camp.stepUs);
+    }
+    camp.cut(ana, bo);
+    camp.settle();
+    Cursor followed = after(bo, null).next();
+    skip(60);
+    sendLive("later", HOUR_S, "key", true);
+    camp.link(ana, bo, cy);
+    camp.settle();
+    assertThat(words(after(bo, followed))).containsExactly("gap [ana]", "later");
+  }
+
   private void sendLive(String text, boolean arrives) {
-    var body = new Body(new Payload(text.getBytes(UTF_8), true), HOUR_S, "position", null);
+    sendLive(text, HOUR_S, "position", arrives);
+  }
+
+  /** Nobody makes an offer for it. */
+  private void sendLive(String text, int keepS, String key, boolean arrives) {
+    var body = new Body(new Payload(text.getBytes(UTF_8), true), keepS, key, null);
     var live = ana.with(replica -> replica.kept().writer().send(body, Priority.NORMAL, null));
     for (Node node : arrives ? List.of(ana, bo, cy) : List.of(ana)) {
       node.tell(replica -> deliver(ana, live, replica));
