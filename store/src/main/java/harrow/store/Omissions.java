@@ -57,7 +57,8 @@ final class Omissions {
   /** A member knows that message to be so old. One that was switched off may have said less. */
   void onAge(Feed feed, long seq, long ageMs) {
     if (seq == feed.extent.lastSeq) {
-      feed.extent.lastSentUs = Math.min(feed.extent.lastSentUs, posts.records.nowUs() - ageMs * MS);
+      long cameUs = posts.records.nowUs() - posts.records.waitedUs();
+      feed.extent.lastSentUs = Math.min(feed.extent.lastSentUs, cameUs - ageMs * MS);
     }
   }
 
