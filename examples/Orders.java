@@ -23,6 +23,9 @@ class Orders {
         String text = new String(line, UTF_8).replaceFirst("\r?\n\\z", "");
         Send order = Send.text(group, text).once(args[1] + ":" + ++number);
         Saved saved = client.keeping().send(order, Duration.ofHours(24)).get();
+        if (saved.mayHaveLapsed()) {
+          throw new IOException("line " + number + " was not sent: its token was used long ago");
+        }
         IO.println(saved.id() + (saved.repeat() ? " saved before" : " saved"));
       }
     }

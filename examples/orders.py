@@ -37,4 +37,6 @@ for number, line in enumerate(sys.stdin, 1):
     if not line.endswith("\n") and not sys.stdin.seekable():
         sys.exit(f"line {number} has no newline, and may have been cut short")
     saved = keep(f"{batch}:{number}", line.removesuffix("\n"))
+    if saved.get("may_have_lapsed"):
+        sys.exit(f"line {number} was not sent: its token was used long ago")
     print(saved["id"], "saved before" if saved.get("repeat") else "saved", flush=True)

@@ -23,7 +23,7 @@ It costs 8 bytes a message, two more notes at each member, and the short form of
 - **A recipient cannot drop a live copy.** A view's messages have no holes, and the loop never waits for the disk. So the author keeps a doubtful send out of the view, and recipients drop it when they fetch it. They still hold and forward it, since another device may have neither copy.
 - **Waiting for everybody was rejected.** No start can tell an old disk from its own, so every restart during a split would stop all orders. The send goes on and says `may_repeat`.
 - **A recipient's note must not decide alone.** It outlives the token at a node that was switched off, and would then hide next Monday's order under `monday:1`. The two messages' signed times decide.
-- **A first copy whose file never came hides nothing,** or the lost disk would take the file with it.
+- **A first copy whose file never came hid nothing at first,** lest the lost disk take the file with it. That told files twice. Now the repeat supplies the parts (B2185).
 - **A token goes without a key (B2080).** A repeat replaces its first, by a tombstone if need be. Hiding it would leave a reader that had yet to get the first with neither. Mending that needs each reader's own record of tokens.
   Refusing only a send in doubt was considered. It would refuse after every restart while any device is away, which a program would first meet in a split. It would also stay wrong where two emptied nodes meet only each other, or where the replaced first outlives its feed. So the pair is always refused, and a program learns that at its first try.
 

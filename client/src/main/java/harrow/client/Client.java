@@ -211,7 +211,9 @@ public final class Client implements AutoCloseable {
                     KeptWire.sent(json),
                     outcome,
                     json.path("repeat").asBoolean(),
-                    json.path("may_repeat").asBoolean()));
+                    json.path("may_repeat").asBoolean(),
+                    json.path("may_have_lapsed").asBoolean(),
+                    json.path("for_nobody").asBoolean()));
     Route route = checked -> session.send(checked, fields, onSaved);
     var _ =
         (mayWait ? send(send.resending(0), route) : trySend(send.resending(0), route))

@@ -12,10 +12,15 @@ import java.util.concurrent.CompletableFuture;
  *     sent, so the outcome is unknown.
  * @param mayRepeat whether the node could not rule out that a disk which it has lost had used that
  *     token. A device that has had the first copy is then not told of this one.
+ * @param mayHaveLapsed of a repeat: whether the node's clock says that the token has run out, which
+ *     it cannot prove after a reboot. If this was meant as a new message, it needs a new token.
+ * @param forNobody of a repeat: whether the first was kept for no other device
  */
 public record Saved(
     String id,
     Instant sent,
     CompletableFuture<Outcome> outcome,
     boolean repeat,
-    boolean mayRepeat) {}
+    boolean mayRepeat,
+    boolean mayHaveLapsed,
+    boolean forNobody) {}

@@ -31,8 +31,8 @@ final class Feeds {
   static final Range FILES = Range.ofKind(FILES_KIND);
 
   /**
-   * The group in use may have all its feeds in memory. At either bound the longest idle goes, and
-   * if none is idle the new one is refused.
+   * These bound the feeds that hold messages, and a new one is refused beyond them. The group in
+   * use may have all its feeds in memory, so at twice either bound the longest idle is forgotten.
    */
   private static final int MAX_FEEDS = 8192;
 
@@ -41,6 +41,7 @@ final class Feeds {
   /** What one author's feeds come to. */
   private static final class Share {
     int feeds;
+    int alive;
     long bytes;
   }
 
@@ -53,6 +54,7 @@ final class Feeds {
   private final Map<String, Share> shares = new HashMap<>();
   private final Set<Feed> changed = new LinkedHashSet<>();
   private int size;
+  private int alive;
   private long bytes;
   private long messages;
   private long version;
@@ -83,6 +85,7 @@ final class Feeds {
     tableOf(feed).add(feed);
     size++;
     shareOf(feed.author.name()).feeds++;
+    countAlive(feed, Long.signum(feed.count));
     total(feed, feed.count, feed.bytes);
     version++;
   }
@@ -95,6 +98,11 @@ final class Feeds {
     return shares.computeIfAbsent(author, _ -> new Share());
   }
 
+  private void countAlive(Feed feed, int more) {
+    alive += more;
+    shareOf(feed.author.name()).alive += more;
+  }
+
   private void total(Feed feed, long moreMessages, long moreBytes) {
     messages += feed.isFile() ? 0 : moreMessages;
     bytes += moreBytes;
@@ -105,8 +113,9 @@ final class Feeds {
   boolean add(Feed feed, Recipients recipients, int slack) {
     String author = feed.author.name();
     if (find(feed.key()) != null
-        || !makeRoom(shareOf(author).feeds, slack * MAX_FEEDS_OF_AUTHOR, () -> allOf(author))
-        || !makeRoom(size, slack * MAX_FEEDS, this::all)) {
+        || !hasRoomForFeed(author, slack)
+        || !makeRoom(shareOf(author).feeds, Posts.SLACK * MAX_FEEDS_OF_AUTHOR, () -> allOf(author))
+        || !makeRoom(size, Posts.SLACK * MAX_FEEDS, this::all)) {
       return false;
     }
     records.savedClock.save();
@@ -118,6 +127,10 @@ final class Feeds {
     return true;
   }
 
+  boolean hasRoomForFeed(String author, int slack) {
+    return shareOf(author).alive < slack * MAX_FEEDS_OF_AUTHOR && alive < slack * MAX_FEEDS;
+  }
+
   private boolean makeRoom(int count, int most, Supplier<Collection<Feed>> feeds) {
     if (count < most) {
       return true;
@@ -127,7 +140,7 @@ final class Feeds {
             .filter(feed -> feed.count == 0)
             .min(Comparator.comparingLong(feed -> feed.activeUs));
     idlest.ifPresent(this::remove);
-    return idlest.isPresent() && count == most;
+    return idlest.isPresent();
   }
 
   void remove(Feed feed) {
@@ -135,6 +148,7 @@ final class Feeds {
     changed.remove(feed);
     size--;
     shareOf(feed.author.name()).feeds--;
+    countAlive(feed, -Long.signum(feed.count));
     total(feed, -feed.count, -feed.bytes);
     version++;
     notes.erase(feed);
@@ -147,7 +161,9 @@ final class Feeds {
 
   /** See {@link Feed#count(long, int, int)}. */
   void count(Feed feed, long seq, int size, int sign) {
+    int wasAlive = Long.signum(feed.count);
     feed.count(seq, size, sign);
+    countAlive(feed, Long.signum(feed.count) - wasAlive);
     feed.activeUs = records.nowUs();
     total(feed, sign, (long) sign * size);
     if (feed.had.ranges() > 2 * (feed.count + Spans.MAX_SPANS)) {

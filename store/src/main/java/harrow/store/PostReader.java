@@ -274,12 +274,10 @@ public final class PostReader {
   /** The file of that message from a part on, counted from 0. It may throw a {@link Refusal}. */
   public Slice file(MessageId id, long part) {
     HeldPost message = held(id);
-    if (!(message.post().body().file() instanceof Attachment file)) {
+    if (!(posts.attachments.bestOf(message.feed(), message.post()) instanceof Attachment file)) {
       throw new Refusal(id.text() + " is a message without a file");
     }
-    if (!(posts.feeds.find(file.feed()) instanceof Feed feed)
-        || !feed.isFile()
-        || !feed.author.equals(message.feed().author)) {
+    if (!(posts.attachments.partsOf(message.feed(), file) instanceof Feed feed)) {
       return new Slice(file, new byte[0], part, 0);
     }
     Writer bytes = new Writer(SLICE_BYTES);

@@ -74,6 +74,12 @@ public final class PostWriter {
     }
   }
 
+  /**
+   * A file for which there is no room. Its bytes are only counted, since its send may turn out to
+   * be a repeat, which needs none.
+   */
+  private record Unstored(long bytes, String reason) {}
+
   private final Replicas.Context context;
   private final Supplier<Identity> me;
   private final Posts posts;
@@ -83,6 +89,7 @@ public final class PostWriter {
   private final List<Open> open = new ArrayList<>();
 
   private final Map<Upload, Open> uploads = new HashMap<>();
+  private final Map<Upload, Unstored> unstored = new HashMap<>();
 
   /** The priorities in which a live message has carried the present list of recipients. */
   private final Set<Priority> introduced = new HashSet<>();
@@ -108,6 +115,9 @@ public final class PostWriter {
   /** The same for one that has waited so long already. */
   public LivePost send(Body body, Priority priority, @Nullable Manifest manifest, long ageUs) {
     requireRoom(body.payload().bytes().length);
+    if (manifest != null && unstored.remove(manifest.upload()) instanceof Unstored without) {
+      throw new Refusal(without.reason);
+    }
     Open file = manifest == null ? null : uploaded(manifest.upload(), manifest.bytes());
     if (file != null && file.keepS < body.keepS()) {
       throw new Refusal("the file's parts were given a shorter keep_s");
@@ -150,6 +160,10 @@ public final class PostWriter {
     if (offset + bytes.length > Attachment.MAX_BYTES) {
       throw new Refusal("a file has at most " + (Attachment.MAX_BYTES >> 20) + " MiB");
     }
+    if (passOver(upload, offset, bytes.length) instanceof Unstored without) {
+      unstored.put(upload, without);
+      return without.bytes;
+    }
     requireRoom(bytes.length);
     Open file = uploaded(upload, offset);
     file.keepS = Math.min(file.keepS, keepS);
@@ -159,6 +173,23 @@ public final class PostWriter {
       append(file, new Body(new Payload(part, false), keepS + UPLOAD_S, "", null));
     }
     return file.payloadBytes;
+  }
+
+  /** Null if those bytes are to be stored or refused. Without tokens, no send is a repeat. */
+  private @Nullable Unstored passOver(Upload upload, long offset, int more) {
+    if (unstored.get(upload) instanceof Unstored sofar) {
+      return new Unstored(offset + more, sofar.reason);
+    }
+    String name = me.get().name();
+    String reason =
+        uploads.containsKey(upload) || posts.feeds.hasRoomForFeed(name, 1)
+            ? posts.feeds.lackOfRoom(name, more, 1)
+            : tooManyFeeds();
+    if (reason == null || !posts.tokens.notes.awaitsExpiry() || unstored.size() >= MAX_UPLOADS) {
+      return null;
+    }
+    abandon(upload::equals);
+    return new Unstored(offset + more, reason);
   }
 
   /** Those that have been stored since this was last asked, and are still in flight. */
@@ -209,6 +240,7 @@ public final class PostWriter {
 
   /** Destroys the files that will never be sent. */
   public void abandon(Predicate<Upload> which) {
+    unstored.keySet().removeIf(which);
     for (Upload upload : uploads.keySet().stream().filter(which).toList()) {
       if (uploads.remove(upload) instanceof Open file && isKnown(file)) {
         posts.feeds.remove(file.feed);
@@ -278,12 +310,16 @@ public final class PostWriter {
     feed.draft = kind == FeedHeader.Kind.FILE;
     feed.activeUs = posts.records.nowUs();
     if (!posts.feeds.add(feed, list, 1)) {
-      throw new Refusal(
-          group
-              + " has too many files, or kept messages for too many different sets of devices; wait for some to expire");
+      throw new Refusal(tooManyFeeds());
     }
     feed.beganAlone = !feed.isFile() && footing.get() == Footing.HAS_MET_NOBODY;
     return new Open(feed, list, posts.records.nowUs());
+  }
+
+  private String tooManyFeeds() {
+    return posts.records.group
+        + " has too many files, or kept messages for too many different sets of devices;"
+        + " wait for some to expire";
   }
 
   private long wallUs() {

@@ -5,8 +5,6 @@ import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.crypto.Credential;
 import harrow.protocol.api.Belonging;
-import harrow.store.kept.Attachment;
-import harrow.store.kept.MessageId;
 import harrow.store.kept.Post;
 import harrow.store.kept.Spans;
 import java.util.ArrayList;
@@ -46,7 +44,8 @@ final class Posts {
   final Proofs proofs;
   final Parity parity;
   final Tokens tokens;
-  private final Repeats repeats;
+  final Repeats repeats;
+  final Attachments attachments = new Attachments(this);
   private final Replicas.Context context;
   private final Reach reach;
   private final EmptyFeeds emptyFeeds;
@@ -73,7 +72,7 @@ final class Posts {
     proofs = new Proofs(records.shelf);
     parity = new Parity(records);
     tokens = new Tokens(this, recollection, context.limits());
-    repeats = new Repeats(this, context.limits());
+    repeats = new Repeats(records, context.limits());
     timeOff = new TimeOff(this);
     farHolders = new FarHolders(this, reach);
     amendments = new Amendments(context, this);
@@ -138,7 +137,7 @@ final class Posts {
         gaps.mourn(feed);
         feed.replaced.onExpired(post.seq());
       }
-      if (takeIn(feed, post, 0) && feed.replaced.canBeAny()) {
+      if (takeIn(feed, post, 0, freshUntilUs) && feed.replaced.canBeAny()) {
         burials.onEnded(feed, post, List.of());
       }
     } else {
@@ -203,7 +202,7 @@ final class Posts {
   }
 
   /** Does all that a new message does to the others, and returns whether it stands itself. */
-  private boolean takeIn(Feed feed, Post post, long leftUs) {
+  private boolean takeIn(Feed feed, Post post, long leftUs, long freshUntilUs) {
     feed.had.add(post.seq());
     // A send's own date may be earlier than its saving, which is what orders it.
     long ageUs =
@@ -215,13 +214,13 @@ final class Posts {
     records.postClock().follow(post.timeUs());
     feeds.touch(feed);
     if (post.body().hasToken() && !feed.isFile()) {
-      noteToken(feed, post, leftUs);
+      noteToken(feed, post, leftUs, freshUntilUs);
     }
     return Keys.of(feed, post).isEmpty() || takesKey(feed, post, records.nowUs() + leftUs);
   }
 
   void add(Feed feed, Post post, long leftUs, long freshUntilUs, boolean late) {
-    if (!takeIn(feed, post, leftUs)) {
+    if (!takeIn(feed, post, leftUs, freshUntilUs)) {
       return;
     }
     feed.gaps.expired.remove(post.seq());
@@ -242,11 +241,11 @@ final class Posts {
   }
 
   /** A keyed message is never hidden, since it removes those that it replaces. */
-  private void noteToken(Feed feed, Post post, long leftUs) {
+  private void noteToken(Feed feed, Post post, long leftUs, long freshUntilUs) {
     if (isOwn(feed)) {
-      tokens.onOwn(feed, post, leftUs);
+      tokens.onOwn(feed, post, leftUs, freshUntilUs);
     }
-    if (post.body().key().isEmpty() && repeats.onMessage(feed, post, leftUs)) {
+    if (post.body().key().isEmpty() && repeats.onMessage(feed, post, leftUs, freshUntilUs)) {
       feed.repeats.add(post.seq());
     }
   }
@@ -258,18 +257,6 @@ final class Posts {
 
   boolean awaitsExpiry() {
     return !feeds.isEmpty() || tokens.notes.awaitsExpiry() || repeats.notes.awaitsExpiry();
-  }
-
-  /** Whether this node holds that message, and not all of its file. */
-  boolean lacksFileOf(MessageId id) {
-    return feeds.find(id) instanceof Feed feed
-        && find(feed, id.seq()) instanceof HeldPost held
-        && lacksFileOf(held.post());
-  }
-
-  private boolean lacksFileOf(Post post) {
-    return post.body().file() instanceof Attachment file
-        && file.parts() > (feeds.find(file.feed()) instanceof Feed parts ? parts.had.size() : 0);
   }
 
   /** Removes the messages that it replaces, or returns false if it has been replaced itself. */
@@ -317,6 +304,7 @@ final class Posts {
       held.feed().replacedInFlight.put(row.seq(), row.timeUs());
     }
     remove(row);
+    attachments.onGone(held.feed(), held.post());
   }
 
   private void remove(PostStorage.Row row) {
@@ -438,6 +426,8 @@ final class Posts {
       dueUs = rows.nextDueUs();
       sweepUs = dueUs <= nowUs ? nowUs : nowUs + SWEEP_GAP_US;
     }
+    destroy(attachments.takeOrphaned());
+    nextUs = attachments.hasOrphans() ? nowUs : nextUs;
     gaps.advance();
     return Math.min(Math.min(nextUs, emptyFeeds.advance()), Math.max(dueUs, sweepUs));
   }
@@ -455,6 +445,10 @@ final class Posts {
           bytes[0] += row.bytes().length;
           return due.add(row) && bytes[0] < BATCH_BYTES && due.size() < BATCH_ROWS;
         });
+    destroy(due);
+  }
+
+  private void destroy(List<PostStorage.Row> due) {
     for (PostStorage.Row row : due) {
       Feed feed = feeds.find(row.feed());
       // The others may never have had it, and be waiting for word of it.
@@ -479,7 +473,8 @@ final class Posts {
         keys.onOwnExpired(feed, post);
       }
     }
-    if (lacksFileOf(post) && !feed.repeats.contains(post.seq())) {
+    attachments.onGone(feed, post);
+    if (attachments.neverHadFileOf(feed, post) && !feed.repeats.contains(post.seq())) {
       feed.lostFileArrival = arrivals.next(true);
       feed.onLost(feed.lostFileArrival, true);
     }

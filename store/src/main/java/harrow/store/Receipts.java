@@ -93,36 +93,45 @@ public final class Receipts {
   public Tally of(MessageId id) {
     HeldPost held = new PostReader(posts).held(id);
     Feed feed = held.feed();
-    Attachment file = held.post().body().file();
-    Feed parts = file == null ? null : posts.feeds.find(file.feed());
+    List<Attachment> copies = posts.attachments.copiesOf(feed, held.post());
     Tally tally = new Tally(new ArrayList<>(), new ArrayList<>(), new TreeMap<>());
     Recipients list =
         Objects.requireNonNullElse(
             posts.feeds.entitlement.recipientsOf(feed, id.seq()), new Recipients(Map.of()));
 
     for (String device : list.names()) {
-      long partsHeld = parts == null ? 0 : storedBy(parts, device).size();
       // No message leaves its author before that has saved it, so its signature is a receipt.
       boolean isAuthor =
           device.equals(feed.author.name()) && !device.equals(self) && !posts.feeds.isVoid(feed);
       if (isAuthor
           || (storedBy(feed, device).contains(id.seq())
-              && (file == null || partsHeld >= file.parts()))) {
+              && (copies.isEmpty()
+                  || copies.stream().anyMatch(it -> partsAt(device, feed, it) >= it.parts())))) {
         tally.stored.add(device);
       } else if (posts.feeds.entitlement.isOwed(list, device)) {
         tally.waiting.add(device);
-        if (file != null && partsHeld > 0) {
-          tally.fileBytes.put(device, file.bytesIn(partsHeld));
-        }
+        copies.stream()
+            .mapToLong(copy -> copy.bytesIn(partsAt(device, feed, copy)))
+            .filter(bytes -> bytes > 0)
+            .max()
+            .ifPresent(bytes -> tally.fileBytes.put(device, bytes));
       }
     }
     if (!tally.waiting.isEmpty()) {
       want(feed, id.seq(), id.seq(), INTEREST_US).isAsked = true;
-      if (file != null && parts != null && file.parts() > 0) {
-        want(parts, 1, file.parts(), INTEREST_US).isAsked = true;
+      for (Attachment copy : copies) {
+        if (copy.parts() > 0 && posts.attachments.partsOf(feed, copy) instanceof Feed parts) {
+          want(parts, 1, copy.parts(), INTEREST_US).isAsked = true;
+        }
       }
     }
     return tally;
+  }
+
+  private long partsAt(String device, Feed ofMessage, Attachment copy) {
+    return posts.attachments.partsOf(ofMessage, copy) instanceof Feed parts
+        ? storedBy(parts, device).size()
+        : 0;
   }
 
   private Schedule want(Feed feed, long first, long last, long forUs) {

@@ -12,6 +12,7 @@ import harrow.store.kept.Digest;
 import harrow.store.kept.LivePost;
 import harrow.store.kept.MessageId;
 import harrow.store.kept.Post;
+import harrow.store.kept.Recipients;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -31,8 +32,15 @@ public final class Tokens {
   /** It has been stored just now, and its token, if it has one, was not known here. */
   public record First(LivePost live, Recall recall) implements Sent {}
 
-  /** That message was stored under its token before. */
-  public record Repeat(MessageId id, long sentUs) implements Sent {}
+  /**
+   * That message was stored under its token before.
+   *
+   * @param mayHaveLapsed whether the wall clock says that the token has run out, which this node
+   *     can neither prove nor refute
+   * @param isForNobody whether that message was kept for no other device
+   */
+  public record Repeat(MessageId id, long sentUs, boolean mayHaveLapsed, boolean isForNobody)
+      implements Sent {}
 
   final TokenNotes notes;
   private final Posts posts;
@@ -64,7 +72,7 @@ public final class Tokens {
       Body plain,
       PostWriter.@Nullable Manifest file,
       Function<Body, LivePost> store) {
-    Body body = new Body(plain.payload(), plain.keepS(), plain.key(), null, idOf(token));
+    Body body = withToken(plain, token);
     if (!notes.has(body.token())) {
       // No recipient could drop its repeat, which would replace the first, and all that came since.
       if (!body.key().isEmpty()) {
@@ -78,9 +86,21 @@ public final class Tokens {
       Recall recall = recollection.recall(posts);
       return new First(store.apply(body), recall);
     }
-    Repeat repeat = repeat(token, body, file);
-    // A lost disk may have taken the only copy of a file with it.
-    return posts.lacksFileOf(repeat.id) ? new First(store.apply(body), Recall.PARTIAL) : repeat;
+    return repeat(token, body, file);
+  }
+
+  /** A lost disk may have taken the only copy of a repeat's file with it. */
+  public boolean lacksFileOf(Repeat repeat) {
+    return posts.attachments.lacksFileOf(repeat.id);
+  }
+
+  public static Body withToken(Body plain, String token) {
+    return new Body(plain.payload(), plain.keepS(), plain.key(), null, idOf(token));
+  }
+
+  /** Until when the token of a message that is fresh until that time has surely not run out. */
+  static long sureUntilUs(long freshUntilUs) {
+    return Freshness.until(freshUntilUs, GRACE_US);
   }
 
   private Repeat repeat(String token, Body body, PostWriter.@Nullable Manifest manifest) {
@@ -103,22 +123,41 @@ public final class Tokens {
     }
     // The first one's commit may have ended in doubt (X11). This one's sync then settles both.
     records.shelf.putNote(NoteKinds.TOKEN, body.token(), note);
-    return new Repeat(message, in.number());
+    long sentUs = in.number();
+    // Earlier notes end here.
+    boolean isFull = in.remaining() > 0;
+    long keepS = isFull ? in.number() : body.keepS();
+    long sureUs = isFull ? Freshness.load(in.blob(), records.shelf) : Freshness.UNKNOWN;
+    boolean wasForNobody = isFull && in.flag();
+    return new Repeat(
+        message,
+        sentUs,
+        records.nowUs() >= sureUs && records.wallUs() >= sentUs + keepS * SECOND + GRACE_US,
+        posts.feeds.find(message) instanceof Feed feed
+                && (!isFull || posts.find(feed, message.seq()) != null)
+            ? isForNobody(feed, message.seq())
+            : wasForNobody);
+  }
+
+  /** A message can gain recipients for as long as it lasts (H11). */
+  private boolean isForNobody(Feed feed, long seq) {
+    return posts.feeds.entitlement.recipientsOf(feed, seq) instanceof Recipients list
+        && list.names().stream().allMatch(records.self().name()::equals);
   }
 
   /** A message of this device that bears a token has been sent just now, or fetched back. */
-  void onOwn(Feed feed, Post post, long leftUs) {
+  void onOwn(Feed feed, Post post, long leftUs, long freshUntilUs) {
     Body body = post.body();
-    boolean isBeingSent = feed.inFlight.contains(post.seq());
-    Writer note = new Writer(48);
-    digestOf(new Writer(64).id(body.token()), body, body.file()).write(note);
-    note.id(feed.header.nonce()).number(post.seq()).number(post.sentUs());
-    if (!notes.has(body.token())) {
-      long keptUs = isBeingSent ? body.keepS() * SECOND : leftUs;
-      notes.add(body.token(), note.toBytes(), records.nowUs() + keptUs + GRACE_US);
-    } else if (isBeingSent) {
-      records.shelf.putNote(NoteKinds.TOKEN, body.token(), note.toBytes());
+    if (notes.has(body.token())) {
+      return;
     }
+    long keptUs = feed.inFlight.contains(post.seq()) ? body.keepS() * SECOND : leftUs;
+    Writer note = new Writer(64);
+    digestOf(new Writer(64).id(body.token()), body, body.file()).write(note);
+    note.id(feed.header.nonce()).number(post.seq()).number(post.sentUs()).number(body.keepS());
+    note.blob(Freshness.save(sureUntilUs(freshUntilUs), records.shelf));
+    note.flag(isForNobody(feed, post.seq()));
+    notes.add(body.token(), note.toBytes(), records.nowUs() + keptUs + GRACE_US);
   }
 
   private static long idOf(String token) {

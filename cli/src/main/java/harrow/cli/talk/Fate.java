@@ -6,10 +6,14 @@ import harrow.client.Saved;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** What became of a send. It has an id if it has been kept, now or as a repeat before. */
-record Fate(Outcome outcome, @Nullable String id, boolean isRepeat, boolean mayRepeat) {
-  Fate(Outcome outcome, @Nullable String id) {
-    this(outcome, id, false, false);
+/** What became of a send. It was saved if it has been kept, now or as a repeat before. */
+record Fate(Outcome outcome, @Nullable Saved saved) {
+  @Nullable String id() {
+    return saved == null ? null : saved.id();
+  }
+
+  boolean mayRepeat() {
+    return saved != null && saved.mayRepeat();
   }
 
   static CompletableFuture<Fate> ofPlain(CompletableFuture<Outcome> sent) {
@@ -17,11 +21,7 @@ record Fate(Outcome outcome, @Nullable String id, boolean isRepeat, boolean mayR
   }
 
   static CompletableFuture<Fate> ofKept(CompletableFuture<Saved> sent) {
-    return sent.thenCompose(saved ->
-            saved
-                .outcome()
-                .thenApply(
-                    outcome -> new Fate(outcome, saved.id(), saved.repeat(), saved.mayRepeat())))
+    return sent.thenCompose(saved -> saved.outcome().thenApply(outcome -> new Fate(outcome, saved)))
         .exceptionally(failure ->
             new Fate(
                 failure.getCause() instanceof HarrowException no && no.isRefusal()

@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 
 /**
  * Counts who holds a kept message by its receipts, where no outcome can: that of a file speaks only
@@ -26,17 +25,5 @@ record Holders(Client client, String group, int needed, Duration patience) {
       }
     }
     return false;
-  }
-
-  /** Whether it is owed to no other device. Of one that has expired, that is not known. */
-  boolean isForNobodyElse(String id) {
-    return client
-        .keeping()
-        .receipts(group, id)
-        .thenApply(now ->
-            Stream.concat(now.stored().stream(), now.waiting().stream())
-                .allMatch(client.node()::equals))
-        .exceptionally(_ -> false)
-        .join();
   }
 }

@@ -222,10 +222,7 @@ public final class PubCommand implements Callable<Integer> {
       }
       Holders holders = new Holders(client, group, needed, hold());
       for (String id : repeats) {
-        if (minMembers == null) {
-          fellShort.addAndGet(holders.isForNobodyElse(id) ? 1 : 0);
-          keptForAbsentees = true;
-        } else if (!holders.await(id)) {
+        if (!holders.await(id)) {
           throw new IOException(
               id + " is saved, but fewer than " + needed + " members are known to have it");
         }
@@ -366,7 +363,7 @@ public final class PubCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     Outcome outcome = NodeOption.await(saved.outcome());
     open.register();
-    report(0, new Fate(outcome, saved.id(), saved.repeat(), saved.mayRepeat()));
+    report(0, new Fate(outcome, saved));
     if (!(outcome instanceof Outcome.Confirmed confirmed) || confirmed.alone()) {
       return;
     }
@@ -395,8 +392,8 @@ public final class PubCommand implements Callable<Integer> {
   private void print(long line, Fate fate) {
     Outcome outcome = fate.outcome();
     String id = fate.id();
-    if (fate.isRepeat() && id != null) {
-      describeRepeat(line, outcome, id);
+    if (fate.saved() instanceof Saved first && first.repeat()) {
+      describeRepeat(line, outcome, first);
     } else if (outcome instanceof Outcome.Stable stable
         && refrain instanceof Refrain known
         && known.view().equals(stable.view())
@@ -421,15 +418,29 @@ public final class PubCommand implements Callable<Integer> {
     open.arriveAndDeregister();
   }
 
-  private void describeRepeat(long line, Outcome outcome, String id) {
-    if (minMembers == null || minMembers > 1) {
-      repeats.add(id);
+  private void describeRepeat(long line, Outcome outcome, Saved first) {
+    if (first.mayHaveLapsed()) {
+      allConfirmed = false;
+      complain(
+          line,
+          "not sent: its token was used on %s, and this node cannot prove that it has run out;"
+                  .formatted(KeptWords.time(first.sent()))
+              + " if this is a new message, give it a new token");
+    } else if (minMembers == null) {
+      fellShort.addAndGet(first.forNobody() ? 1 : 0);
+      keptForAbsentees = true;
+    } else if (minMembers > 1) {
+      repeats.add(first.id());
     }
     if (json) {
-      var result = Json.outcome(outcome).put("group", group).put("id", id).put("repeat", true);
+      var result = Json.outcome(outcome).put("group", group).put("id", first.id());
+      result.put("repeat", true);
+      if (first.mayHaveLapsed()) {
+        result.put("may_have_lapsed", true);
+      }
       printer.line(line == 0 ? result : result.put("line", line));
-    } else {
-      printer.line(label(line) + "kept before, so not sent again; id " + id);
+    } else if (!first.mayHaveLapsed()) {
+      printer.line(label(line) + "kept before, so not sent again; id " + first.id());
     }
   }
 

@@ -3,6 +3,7 @@ package harrow.node.clients;
 import harrow.store.Had;
 import harrow.store.PostReader;
 import harrow.store.Receipts;
+import harrow.store.Tokens;
 import harrow.store.kept.Cursor;
 import harrow.store.kept.MessageId;
 import java.util.List;
@@ -17,8 +18,12 @@ public record KeptNotice(@Nullable String ref, News news) implements StoreNotice
   public sealed interface News {}
 
   /** A send is on the disk. If it is a repeat, an earlier one with its token put it there. */
-  public record Saved(MessageId id, long sentUs, boolean isRepeat, boolean mayRepeat)
-      implements News {}
+  public record Saved(MessageId id, long sentUs, Tokens.@Nullable Repeat repeat, boolean mayRepeat)
+      implements News {
+    public boolean isRepeat() {
+      return repeat != null;
+    }
+  }
 
   public record Told(PostReader.Entry entry) implements News {}
 

@@ -176,7 +176,13 @@ final class KeptSend implements StoreQueue.Write<Tokens.Sent> {
       return new Tokens.First(anew.apply(body), Recall.WHOLE);
     }
     Tokens.Sent sent = disk.tokens().once(request.once(), body, manifest, anew);
-    if (sent instanceof Tokens.Repeat && manifest != null) {
+    if (sent instanceof Tokens.Repeat repeat && manifest != null) {
+      if (disk.tokens().lacksFileOf(repeat)) {
+        // No client is told of this copy. It only brings the file to the first one's recipients.
+        Body copied = Tokens.withToken(body, request.once());
+        LivePost supply = disk.writer().send(copied, asked.priority(), manifest, 0);
+        disk.live().onOutcome(supply.id(repeat.id().author()));
+      }
       disk.writer().abandon(manifest.upload()::equals);
     }
     return sent;
@@ -186,8 +192,11 @@ final class KeptSend implements StoreQueue.Write<Tokens.Sent> {
   public @Nullable Send onStored(Tokens.Sent sent, Send rest) {
     return switch (sent) {
       case Tokens.First(LivePost live, Recall recall) -> onFirst(live, recall, rest);
-      case Tokens.Repeat(MessageId id, long sentUs) -> {
-        tellSaved(rest, new KeptNotice.Saved(id, sentUs, true, false));
+      case Tokens.Repeat repeat -> {
+        tellSaved(rest, new KeptNotice.Saved(repeat.id(), repeat.sentUs(), repeat, false));
+        if (manifest != null) {
+          desk.jobs.tell(group, Replica::announce);
+        }
         desk.sends.close(new Event.Outcome(group, rest.token(), REPEATED));
         yield null;
       }
@@ -196,7 +205,7 @@ final class KeptSend implements StoreQueue.Write<Tokens.Sent> {
 
   private @Nullable Send onFirst(LivePost live, Recall recall, Send rest) {
     MessageId id = live.id(author);
-    tellSaved(rest, new KeptNotice.Saved(id, live.post().sentUs(), false, recall != Recall.WHOLE));
+    tellSaved(rest, new KeptNotice.Saved(id, live.post().sentUs(), null, recall != Recall.WHOLE));
     if (recall == Recall.PARTIAL) {
       kept.sends.leaveToExchange(id, copyOf(live), false);
       desk.sends.close(new Event.Outcome(group, rest.token(), NOT_LIVE));

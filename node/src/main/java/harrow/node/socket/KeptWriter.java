@@ -47,11 +47,17 @@ final class KeptWriter {
       json.writeStringField("ref", notice.ref());
     }
     switch (notice.news()) {
-      case KeptNotice.Saved(MessageId id, long sentUs, boolean isRepeat, boolean mayRepeat) -> {
+      case KeptNotice.Saved(MessageId id, long sentUs, var repeat, boolean mayRepeat) -> {
         json.writeStringField("id", id.text());
         json.writeNumberField("sent_ms", sentUs / MS);
-        if (isRepeat) {
+        if (repeat != null) {
           json.writeBooleanField("repeat", true);
+          if (repeat.mayHaveLapsed()) {
+            json.writeBooleanField("may_have_lapsed", true);
+          }
+          if (repeat.isForNobody()) {
+            json.writeBooleanField("for_nobody", true);
+          }
         } else if (mayRepeat) {
           json.writeBooleanField("may_repeat", true);
         }

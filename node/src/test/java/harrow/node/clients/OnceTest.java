@@ -14,6 +14,7 @@ import harrow.node.store.MachineTime;
 import harrow.protocol.api.Result;
 import harrow.store.Limits;
 import harrow.store.PostReader;
+import harrow.store.Tokens;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,8 +60,7 @@ class OnceTest {
 
     KeptNotice.Saved first = saved(ana).getFirst();
     assertThat(first.isRepeat()).isFalse();
-    assertThat(saved(twin))
-        .containsExactly(new KeptNotice.Saved(first.id(), first.sentUs(), true, false));
+    assertThat(saved(twin)).containsExactly(repeatOf(first));
     assertThat(twin.all(Notice.Outcome.class))
         .singleElement()
         .satisfies(outcome -> {
@@ -142,8 +142,7 @@ class OnceTest {
 
     KeptNotice.Saved first = saved(cy).getFirst();
     assertThat(first.mayRepeat()).isFalse();
-    assertThat(saved(again))
-        .containsExactly(new KeptNotice.Saved(first.id(), first.sentUs(), true, false));
+    assertThat(saved(again)).containsExactly(repeatOf(first));
     assertThat(toldTo(bo)).isOne();
   }
 
@@ -184,6 +183,11 @@ class OnceTest {
 
     assertThat(saved(again)).extracting(KeptNotice.Saved::mayRepeat).containsExactly(true, true);
     assertThat(toldTo(bo)).isEqualTo(2);
+  }
+
+  private static KeptNotice.Saved repeatOf(KeptNotice.Saved first) {
+    var repeat = new Tokens.Repeat(first.id(), first.sentUs(), false, false);
+    return new KeptNotice.Saved(first.id(), first.sentUs(), repeat, false);
   }
 
   private Pair.Client emptyCy() {

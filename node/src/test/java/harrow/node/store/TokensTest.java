@@ -7,9 +7,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import harrow.crypto.Hash;
 import harrow.node.store.Camp.Node;
 import harrow.protocol.api.Payload;
+import harrow.protocol.api.Priority;
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
 import harrow.store.Limits;
+import harrow.store.PostWriter;
 import harrow.store.Refusal;
 import harrow.store.Tokens;
 import harrow.store.kept.Body;
@@ -18,6 +20,7 @@ import harrow.store.kept.LivePost;
 import harrow.store.kept.MessageId;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 /** How long a disk remembers the tokens of its sends (H14). */
@@ -27,7 +30,7 @@ class TokensTest extends KeptCamp {
   @Test
   void aTokenOutlastsItsMessageByADayAndIsThenDeleted() {
     LivePost first = ((Tokens.First) once(ana, "17", "go")).live();
-    var repeat = new Tokens.Repeat(first.id("ana"), first.post().sentUs());
+    var repeat = new Tokens.Repeat(first.id("ana"), first.post().sentUs(), false, false);
     skip(HOUR_S + 10);
     assertThat(held(ana)).isEmpty();
     restart(ana);
@@ -83,7 +86,7 @@ class TokensTest extends KeptCamp {
     camp.settle();
 
     assertThat(once(ana, "17", "go"))
-        .isEqualTo(new Tokens.Repeat(first.id("ana"), first.post().sentUs()));
+        .isEqualTo(new Tokens.Repeat(first.id("ana"), first.post().sentUs(), false, false));
     assertThatThrownBy(() -> once(ana, "17", "stay")).hasMessageContaining("another payload");
   }
 
@@ -146,7 +149,116 @@ class TokensTest extends KeptCamp {
     ana.tell(
         _ -> ana.storage.of(Camp.GROUP).putNote(60, id, note.id(5).number(1).number(9).toBytes()));
 
-    assertThat(once(ana, "17", "go")).isEqualTo(new Tokens.Repeat(new MessageId("ana", 5, 1), 9));
+    assertThat(once(ana, "17", "go"))
+        .isEqualTo(new Tokens.Repeat(new MessageId("ana", 5, 1), 9, true, false));
+  }
+
+  /** B2185. */
+  @Test
+  void aFileThatIsRepeatedIsToldOnceThoughTheFilesComeAfterBothMessages() throws IOException {
+    onceWithFile(ana, 100_000);
+    camp.link(ana, bo);
+    camp.settle();
+    empty(ana, 0);
+    onceWithFile(ana, 100_000);
+
+    camp.link(ana, bo, cy);
+    camp.settle();
+
+    assertThat(List.of(told(ana), told(bo), told(cy))).containsOnly(List.of("map"));
+  }
+
+  /** B2185. */
+  @Test
+  void itsPartsServeAFirstMessageWhoseOwnWereLostWithTheDisk() throws IOException {
+    LivePost first = ((Tokens.First) onceWithFile(ana, 100_000)).live();
+    deliver(ana, first, bo);
+    empty(ana, 0);
+    onceWithFile(ana, 100_000);
+
+    camp.link(ana, bo, cy);
+    camp.settle();
+
+    assertThat(told(bo)).containsExactly("map");
+    assertThat(bo.with(it -> it.kept().reader().file(first.id("ana"), 0)).heldBytes())
+        .isEqualTo(100_000);
+    skip(HOUR_S + 10);
+    assertThat(unread(bo)).as("a gap for the file").isEmpty();
+  }
+
+  /** B2185. */
+  @Test
+  void aRepeatNeedsNoRoomForItsFile() {
+    camp.limits = new Limits(1 << 20, 1 << 20, 1 << 20, 1 << 20);
+    restart(ana);
+    onceWithFile(ana, 700_000);
+
+    assertThat(onceWithFile(ana, 700_000)).isInstanceOf(Tokens.Repeat.class);
+    assertThatThrownBy(() -> onceWithFile(ana, "new", 700_000)).hasMessageContaining("1 MiB");
+  }
+
+  /** B2186. */
+  @Test
+  void aRepeatFromAClockThatIsDaysFastIsToldOnce() throws IOException {
+    deliver(ana, ((Tokens.First) once(ana, "17", "go")).live(), bo);
+    empty(ana, 2 * DAY_S * 1_000_000L);
+    once(ana, "17", "go");
+
+    camp.link(ana, bo, cy);
+    camp.settle();
+
+    assertThat(told(bo)).containsExactly("go");
+  }
+
+  /** B2187. */
+  @Test
+  void aTokenThatTheClockSaysHasRunOutIsMarkedOnlyIfThatCannotBeRefuted() {
+    once(ana, "17", "go");
+    ana.wallErrorUs = 7 * DAY_S * 1_000_000L;
+    restart(ana);
+    assertThat(((Tokens.Repeat) once(ana, "17", "go")).mayHaveLapsed()).isFalse();
+
+    ana.reboot();
+    assertThat(((Tokens.Repeat) once(ana, "17", "go")).mayHaveLapsed()).isTrue();
+
+    ana.wallErrorUs = 0;
+    assertThat(((Tokens.Repeat) once(ana, "17", "go")).mayHaveLapsed()).isFalse();
+  }
+
+  /** B2188. */
+  @Test
+  void aRepeatOfAMessageForNobodySaysSoAfterItHasExpiredToo() {
+    meet(List.of(ana), List.of());
+    once(ana, "17", "go");
+    skip(HOUR_S + 10);
+
+    assertThat(((Tokens.Repeat) once(ana, "17", "go")).isForNobody()).isTrue();
+  }
+
+  private static Tokens.Sent onceWithFile(Node node, int bytes) {
+    return onceWithFile(node, "17", bytes);
+  }
+
+  private static Tokens.Sent onceWithFile(Node node, String token, int bytes) {
+    Body body = new Body(new Payload("map".getBytes(UTF_8), true), HOUR_S, "", null);
+    var upload = new PostWriter.Upload(1, "map");
+    var file = new PostWriter.Manifest(upload, "map", bytes, new byte[32]);
+    return node.with(replica -> {
+      PostWriter writer = replica.kept().writer();
+      for (int offset = 0; offset < bytes; offset += 50_000) {
+        writer.upload(upload, offset, new byte[50_000], HOUR_S);
+      }
+      Function<Body, LivePost> store =
+          whole -> {
+            LivePost live = writer.send(whole, Priority.NORMAL, file);
+            replica.kept().live().onOutcome(live.id(node.identity.name()));
+            replica.announce();
+            return live;
+          };
+      Tokens.Sent sent = replica.kept().tokens().once(token, body, file, store);
+      writer.abandon(upload::equals);
+      return sent;
+    });
   }
 
   /** Only bo has the message. */

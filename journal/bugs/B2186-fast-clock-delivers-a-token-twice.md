@@ -1,0 +1,13 @@
+# B2186: a fast clock made a token deliver twice
+
+**Found by** the model testers of kept messages and of the clients.
+
+**How it showed.** An order was repeated seconds later from a restored disk whose clock was two days fast, and every device told both copies.
+
+**Cause.** A recipient told a repeat from a new use of the token by the two messages' signed times alone.
+
+**Fix.** Its note of the first now has the uptime until which the token has surely not run out. Before then any copy is a repeat, whatever its date.
+
+**Left.** A recipient that has rebooted in between has only the signed times. Its own wall clock was rejected as a second witness: on a machine without a battery that stands still while it is off, and next week's order would be hidden. A loss is worse than a repeat.
+
+**Test.** `TokensTest.aRepeatFromAClockThatIsDaysFastIsToldOnce`.
