@@ -82,7 +82,8 @@ final class StoreWire {
         Optional.ofNullable(json.get("revoked")).map(JsonNode::asText),
         Optional.ofNullable(json.get("expires_ms"))
             .map(_ -> Duration.ofMillis(json.path("fresh_ms").asLong())),
-        json.path("presumed").asBoolean());
+        json.path("presumed").asBoolean(),
+        json.path("unknown").asBoolean());
   }
 
   static Stamp stamp(JsonNode json) {

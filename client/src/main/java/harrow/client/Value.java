@@ -12,6 +12,8 @@ import java.util.Optional;
  * @param revoked the device whose revocation has cleared the key, if that is what did
  * @param freshFor the least time that it had left, which is zero once a holder has been rebooted
  * @param presumed it is a will that a restarted node found on its disk, and may have been discarded
+ * @param unknown a revocation has uncovered a value from before this device joined, and no member
+ *     that has its payload has been in reach; it is {@code cleared} until one is
  */
 public record Value(
     String group,
@@ -23,7 +25,24 @@ public record Value(
     Optional<Duration> expiresIn,
     Optional<String> revoked,
     Optional<Duration> freshFor,
-    boolean presumed) {
+    boolean presumed,
+    boolean unknown) {
+  /** One whose payload is known. */
+  public Value(
+      String group,
+      String key,
+      Stamp stamp,
+      String author,
+      boolean cleared,
+      Payload payload,
+      Optional<Duration> expiresIn,
+      Optional<String> revoked,
+      Optional<Duration> freshFor,
+      boolean presumed) {
+    this(
+        group, key, stamp, author, cleared, payload, expiresIn, revoked, freshFor, presumed, false);
+  }
+
   /** One that is no presumed will. */
   public Value(
       String group,

@@ -75,8 +75,8 @@ public final class Authors {
             authority.check(encoded).orElseThrow(() -> new MalformedException("not a credential")));
   }
 
-  /** Whether that device signed the record for this group, and was granted it. */
+  /** Whether that device signed the record for this group, was granted it, and hides nothing. */
   public static boolean hasSigned(Credential author, String group, SignedRecord record) {
-    return author.grants(group) && record.isSignedBy(author, group);
+    return author.grants(group) && !record.lacksPayload() && record.isSignedBy(author, group);
   }
 }

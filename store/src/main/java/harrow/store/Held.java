@@ -46,6 +46,10 @@ public record Held(SignedRecord record, Credential author, long bornUs, long fre
     return new Held(record.move(), author, bornUs, freshUntilUs);
   }
 
+  Held as(SignedRecord.Form form) {
+    return new Held(record.as(form), author, bornUs, freshUntilUs);
+  }
+
   /** Its record, without the payload if that has expired. */
   SignedRecord recordAt(long nowUs) {
     return dueUs() <= nowUs ? record.erase() : record;

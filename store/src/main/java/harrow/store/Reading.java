@@ -2,6 +2,7 @@ package harrow.store;
 
 import static harrow.protocol.station.Agenda.MS;
 
+import harrow.store.SignedRecord.Form;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,7 @@ record Reading(Stamp stamp, @Nullable Held latest, @Nullable Held voiding, List<
   boolean withdraws(Reading earlier) {
     return stamp.equals(earlier.stamp)
         && (stands() != earlier.stands()
+            || source().record().lacksPayload() != earlier.source().record().lacksPayload()
             || !source().record().stamp().equals(earlier.source().record().stamp()));
   }
 
@@ -58,20 +60,23 @@ record Reading(Stamp stamp, @Nullable Held latest, @Nullable Held voiding, List<
     Content content = signer.record().content();
     Draft draft = source.draft();
     Draft told =
-        new Draft(draft.key(), draft.payload(), draft.clear() || !stands(), draft.lifetimeS());
+        source.lacksPayload()
+            ? Draft.clearing(draft.key())
+            : new Draft(
+                draft.key(), draft.payload(), draft.clear() || !stands(), draft.lifetimeS());
     SignedRecord record =
         new SignedRecord(
             new Content(
                 content.kind(), content.timeUs(), told, content.claimant(), content.claimedUs()),
             source.ancestry(),
             source.moved(),
-            source.erased(),
+            source.form(),
             source.signature(),
             stamp);
     List<Replica.Value> conflicts =
         heads.stream()
             .map(head -> Replica.Value.of(head, nowUs, false))
-            .filter(head -> !head.record().erased() && differ(head.record(), record))
+            .filter(head -> head.record().form() == Form.WHOLE && differ(head.record(), record))
             .toList();
     return new Replica.Value(
         record,

@@ -347,6 +347,10 @@ public final class Replica {
       recovered = context.storage().hasRoom();
       nextUs = recovered ? nowUs : Math.min(nextUs, nowUs + FIRST_REST_US);
     }
+    if (records.values.withheld.takeOwedComparison()) {
+      exchange.fetchAgain();
+      nextUs = nowUs;
+    }
     if (records.takeCleared()) {
       exchange.announce();
       nextUs = nowUs;

@@ -79,6 +79,7 @@ final class Reply {
   private final Kept kept;
   private final String asker;
   private final int maxBytes;
+  private final Disclosure disclosure;
 
   /** Such a one gets no records but tombstones, and nothing live (H10). */
   final boolean isForOutsider;
@@ -97,6 +98,7 @@ final class Reply {
     this.records = records;
     this.kept = kept;
     this.asker = asker.name();
+    disclosure = new Disclosure(records, kept.belonging().seniority(), asker.name());
     isForOutsider = kept.outsiders.includes(asker);
     maxBytes = asker.way() == Neighbour.Way.SLOW ? MAX_SLOW_BYTES : MAX_BYTES;
   }
@@ -154,7 +156,7 @@ final class Reply {
             .u8(RECORD)
             .number(author)
             .number(held.ageMs(records.nowUs()))
-            .raw(held.record().encode()));
+            .raw(disclosure.of(held).encode()));
     return true;
   }
 

@@ -5,6 +5,7 @@ import static harrow.protocol.wire.MalformedException.require;
 import harrow.crypto.Credential;
 import harrow.crypto.Hash;
 import harrow.crypto.Identity;
+import harrow.protocol.wire.MalformedException;
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
 import java.nio.ByteBuffer;
@@ -14,22 +15,39 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Content with its author's signature (X1). The signature covers the payload's hash, so an expired
- * record can lose its payload and still prove that it replaced older ones.
+ * or replaced record can do without its payload and still prove that it replaced older ones.
  *
  * @param ancestry what a value had seen; null for a claim, and for a value of an earlier format
  * @param moved whether a value without an ancestry has left the slot that it shared with others
- * @param erased whether the content has that hash in place of its payload
  */
 public record SignedRecord(
     Content content,
     @Nullable Ancestry ancestry,
     boolean moved,
-    boolean erased,
+    Form form,
     byte[] signature,
     Stamp stamp) {
+  /** In all but the first, the content has the payload's hash in place of the payload. */
+  public enum Form {
+    WHOLE(0),
+    EXPIRED(ERASED),
+
+    /** It had been replaced before this node was given it (X16). It counts as the whole one. */
+    WITHHELD(8),
+
+    /** It was withheld, and what replaced it is gone. It differs, so the whole one is fetched. */
+    WANTED(16);
+
+    private final int bits;
+
+    Form(int bits) {
+      this.bits = bits;
+    }
+  }
+
   /**
    * By stamp. Of two copies of one put, one that has expired is the higher, and then one that has
-   * seen more.
+   * seen more. Last, a whole one is above the same without its payload.
    */
   static final Comparator<SignedRecord> ORDER =
       Comparator.comparingLong((SignedRecord record) -> record.stamp.timeUs())
@@ -37,7 +55,8 @@ public record SignedRecord(
           .thenComparing(SignedRecord::erased)
           .thenComparing(SignedRecord::moved)
           .thenComparingInt(record -> record.ancestryOrNone().size())
-          .thenComparing(SignedRecord::signature, Arrays::compare);
+          .thenComparing(SignedRecord::signature, Arrays::compare)
+          .thenComparing(record -> !record.lacksPayload());
 
   private static final String LABEL = "harrow record";
   private static final String VALUE_LABEL = "harrow value";
@@ -54,7 +73,8 @@ public record SignedRecord(
     byte[] statement = statement(group, author.credential(), hashed(content));
     if (ancestry == null) {
       byte[] signature = author.sign(LABEL, statement);
-      return new SignedRecord(content, null, false, false, signature, stampOf(content, signature));
+      return new SignedRecord(
+          content, null, false, Form.WHOLE, signature, stampOf(content, signature));
     }
     // The stamp leaves the ancestry out, so a put can be repeated once that has been forgotten.
     return signValue(author, statement, content, ancestry, stampOf(content, statement));
@@ -73,7 +93,7 @@ public record SignedRecord(
   private static SignedRecord signValue(
       Identity author, byte[] statement, Content content, Ancestry ancestry, Stamp stamp) {
     byte[] signature = author.sign(VALUE_LABEL, valueStatement(statement, stamp, ancestry));
-    return new SignedRecord(content, ancestry, false, false, signature, stamp);
+    return new SignedRecord(content, ancestry, false, Form.WHOLE, signature, stamp);
   }
 
   private static Stamp stampOf(Content content, byte[] bytes) {
@@ -85,7 +105,7 @@ public record SignedRecord(
   }
 
   boolean isSignedBy(Credential author, String group) {
-    byte[] statement = statement(group, author, erased ? content : hashed(content));
+    byte[] statement = statement(group, author, signedContent());
     if (ancestry == null) {
       return author.verify(LABEL, statement, signature);
     }
@@ -115,6 +135,10 @@ public record SignedRecord(
     return out.toBytes();
   }
 
+  private Content signedContent() {
+    return form == Form.WHOLE ? hashed(content) : content;
+  }
+
   private static Content hashed(Content content) {
     return content.withBytes(Hash.of("harrow record payload", content.draft().payload().bytes()));
   }
@@ -132,18 +156,32 @@ public record SignedRecord(
   SignedRecord asNoticeOf(Stamp dropped) {
     Content empty =
         new Content(content.kind(), dropped.timeUs(), Draft.clearing(draft().key()), "", 0);
-    return new SignedRecord(empty, Ancestry.NONE, false, false, signature, dropped);
+    return new SignedRecord(empty, Ancestry.NONE, false, Form.WHOLE, signature, dropped);
   }
 
   SignedRecord erase() {
-    return erased
+    return as(Form.EXPIRED);
+  }
+
+  /** The same record in one of the forms that have no payload. */
+  SignedRecord as(Form next) {
+    return next == form
         ? this
-        : new SignedRecord(hashed(content), ancestry, moved, true, signature, stamp);
+        : new SignedRecord(signedContent(), ancestry, moved, next, signature, stamp);
+  }
+
+  public boolean erased() {
+    return form == Form.EXPIRED;
+  }
+
+  /** Whether it has a payload that this node has not been given. */
+  public boolean lacksPayload() {
+    return form == Form.WITHHELD || form == Form.WANTED;
   }
 
   /** The same value of an earlier format, for a slot of its author's. No signature covers that. */
   SignedRecord move() {
-    return new SignedRecord(content, ancestry, true, erased, signature, stamp);
+    return new SignedRecord(content, ancestry, true, form, signature, stamp);
   }
 
   /** Whether it is in the one slot that a key had in earlier formats. */
@@ -158,7 +196,13 @@ public record SignedRecord(
 
   /** A range's fingerprint is the exclusive or of those of its records. */
   public long fingerprint() {
-    return digest((erased ? "harrow erased record" : LABEL) + (moved ? " moved" : ""), signature);
+    String label =
+        switch (form) {
+          case WHOLE, WITHHELD -> LABEL;
+          case EXPIRED -> "harrow erased record";
+          case WANTED -> "harrow wanted record";
+        };
+    return digest(label + (moved ? " moved" : ""), signature);
   }
 
   public Draft draft() {
@@ -176,7 +220,7 @@ public record SignedRecord(
   public byte[] encode() {
     Writer out = new Writer(256 + draft().payload().bytes().length);
     content.write(out);
-    out.u8((erased ? ERASED : 0) | (moved ? MOVED : 0) | (ancestry == null ? 0 : HAS_ANCESTRY));
+    out.u8(form.bits | (moved ? MOVED : 0) | (ancestry == null ? 0 : HAS_ANCESTRY));
     if (ancestry != null) {
       ancestry.write(out.id(stamp.digest()));
     }
@@ -186,18 +230,28 @@ public record SignedRecord(
   /** Throws {@link MalformedException}. It does not check the signature. */
   public static SignedRecord read(Reader in) {
     Content content = Content.read(in);
-    int bits = in.upTo(ERASED | MOVED);
+    int bits = in.upTo(Form.WANTED.bits | MOVED);
+    Form form = formOf(bits & ~(MOVED | HAS_ANCESTRY));
+    require((bits & MOVED) == 0 || (bits & HAS_ANCESTRY) == 0, "moved, but never shared a slot");
     require(
         bits <= ERASED || content.kind() == RecordKind.VALUE, "a claim with the marks of a value");
-    boolean erased = (bits & ERASED) != 0;
-    require(!erased || content.draft().expires(), "erased, but never expires");
+    require(form != Form.EXPIRED || content.draft().expires(), "erased, but never expires");
     if ((bits & HAS_ANCESTRY) == 0) {
       byte[] signature = in.raw(SIGNATURE_BYTES);
       return new SignedRecord(
-          content, null, (bits & MOVED) != 0, erased, signature, stampOf(content, signature));
+          content, null, (bits & MOVED) != 0, form, signature, stampOf(content, signature));
     }
     Stamp stamp = new Stamp(content.timeUs(), in.id());
     return new SignedRecord(
-        content, Ancestry.read(in), false, erased, in.raw(SIGNATURE_BYTES), stamp);
+        content, Ancestry.read(in), false, form, in.raw(SIGNATURE_BYTES), stamp);
+  }
+
+  private static Form formOf(int bits) {
+    for (Form form : Form.values()) {
+      if (form.bits == bits) {
+        return form;
+      }
+    }
+    throw new MalformedException("a record of no known form");
   }
 }

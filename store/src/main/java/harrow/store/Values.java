@@ -14,6 +14,7 @@ final class Values {
   private final Records records;
   private final RevokedValues revoked;
   private final Retirement retirement;
+  final WithheldValues withheld = new WithheldValues();
 
   Values(Records records, Limits limits) {
     this.records = records;
@@ -94,6 +95,9 @@ final class Values {
   boolean merge(Held offered) {
     Slot key = records.keyOf(offered);
     Versions held = of(key);
+    if (!withheld.admits(offered, held)) {
+      return false;
+    }
     if (rivalOf(offered, held) instanceof Held rival) {
       records.onOwnAccord();
       if (!offered.record().beats(rival.record())) {
@@ -142,6 +146,7 @@ final class Values {
       now = apply(now, now.with(correction));
       records.onOwnAccord();
     }
+    now = apply(now, withheld.review(now));
     if (Reading.of(before) instanceof Reading was
         && Reading.of(now) instanceof Reading is
         && is.withdraws(was)) {
@@ -198,6 +203,7 @@ final class Values {
   @Nullable Held findOwn(Versions held, long timeUs, Draft draft) {
     return held.values().stream()
         .filter(value -> value.record().stamp().timeUs() == timeUs)
+        .filter(value -> !value.record().lacksPayload())
         .filter(value -> records.hasOwnKey(value.author()) && value.record().isOf(draft))
         .findFirst()
         .orElse(null);

@@ -70,7 +70,7 @@ final class Versions {
   }
 
   private static boolean isSame(Held one, Held other) {
-    return one.record().fingerprint() == other.record().fingerprint();
+    return SignedRecord.ORDER.compare(one.record(), other.record()) == 0;
   }
 
   private static boolean obsoletes(Held later, Held earlier) {
@@ -117,6 +117,14 @@ final class Versions {
   List<Held> heads() {
     Map<Long, Long> seen = seenBy(values());
     return values().stream().filter(value -> !isSeen(value, seen)).toList();
+  }
+
+  /** Whether another has seen that value, or may have before its device was revoked. */
+  boolean showReplaced(Held value) {
+    long timeUs = value.record().stamp().timeUs();
+    return isSeen(value, seenBy(values()))
+        || all.stream()
+            .anyMatch(held -> isVoiding(held) && held.record().stamp().timeUs() >= timeUs);
   }
 
   /** For each writer, the time up to which one of these has seen its values. */

@@ -16,6 +16,9 @@ public final class ValueWords {
   }
 
   public static String line(Value value) {
+    if (value.unknown()) {
+      return Words.plain(value.key() + " is unknown, until an earlier member is in reach");
+    }
     return value
         .revoked()
         .map(device -> Words.plain(value.key() + " is cleared, since " + device + " was revoked"))
@@ -64,6 +67,9 @@ public final class ValueWords {
         .put("author", value.author())
         .put("cleared", value.cleared());
     value.revoked().ifPresent(device -> json.put("revoked", device));
+    if (value.unknown()) {
+      json.put("unknown", true);
+    }
     if (value.presumed()) {
       json.put("presumed", true);
     }

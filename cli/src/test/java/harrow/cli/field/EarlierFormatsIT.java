@@ -164,7 +164,7 @@ class EarlierFormatsIT {
     field.ana.sees(1);
   }
 
-  /** Only ana's disk has that value, in a note. */
+  /** Only ana's disk has that value, in a note. Dan is a later member, so he must fetch it. */
   @Test
   void aValueThatWasOverwrittenReachesAnotherMemberAndOutlastsTheRevocationOfItsSuccessor() {
     Job ana = start(field.ana, "keys", "ana").shows(" ready ");
@@ -178,7 +178,13 @@ class EarlierFormatsIT {
     field.ben.run("harrow ca revoke ca ben");
     field.ben.start("harrow ca announce ben.revocation").exit();
 
-    watch(field.ben).shows("\"event\":\"conflict\".*\"key\":\"level\".*\"text\":\"low\"");
+    Job watch = watch(field.ben).shows("\"key\":\"level\".*\"unknown\":true,\"text\":\"\"");
+    assertThat(field.ben.run("harrow values ops").out())
+        .contains("level is unknown")
+        .doesNotContain("low");
+
+    start(field.ana, "keys", "ana");
+    watch.shows("\"event\":\"conflict\".*\"key\":\"level\".*\"text\":\"low\"");
     assertThat(field.ben.run("harrow values ops").out())
         .contains(
             "level is cleared, since ben was revoked\n"

@@ -13,6 +13,7 @@ import harrow.client.Send;
 import harrow.client.Stamp;
 import harrow.client.StoreEvent;
 import harrow.client.Stored;
+import harrow.client.Value;
 import harrow.client.Will;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -263,6 +264,27 @@ class StoreIT {
     honest.comesToHold(Map.of("river", "high"));
     ana.kill();
     assertThat(at(ana.start()).caughtUp().texts()).isEqualTo(Map.of("river", "high"));
+  }
+
+  @Test
+  void aLaterMemberHasAReplacedValueOnlyOnceARevocationHasUncoveredIt() throws Exception {
+    Mirror honest = at(ana.start());
+    Mirror thief = at(bo.start()).withMembers(2);
+    honest.withMembers(2).put(Mirror.of("road", "mined"));
+    thief.comesToHold(Map.of("road", "mined")).put(Mirror.of("road", "safe"));
+    Mirror later = at(machine.device("cy").with("peer", ana.listen).start());
+    later.caughtUp().comesToHold(Map.of("road", "safe"));
+    ana.kill();
+    bo.kill();
+
+    later.client.revoke(machine.ca().revoke("bo").encode());
+    later.until(() -> later.values.get("road") instanceof Value road && road.cleared());
+    assertThat(later.values.get("road").unknown()).isTrue();
+    assertThat(later.values.get("road").payload().bytes()).isEmpty();
+
+    at(ana.start());
+    later.until(() -> later.values.get("road") instanceof Value road && !road.unknown());
+    assertThat(later.values.get("road").payload()).isEqualTo(new Payload.Text("mined"));
   }
 
   /** Each node in turn, since one of the three is the root, and stands between the other two. */

@@ -106,6 +106,10 @@ final class StoreWriter {
       names.write("revoked");
       json.writeString(standIn.device());
     }
+    if (record.lacksPayload()) {
+      names.write("unknown");
+      json.writeBoolean(true);
+    }
     if (draft.payload().presumed()) {
       names.write("presumed");
       json.writeBoolean(true);

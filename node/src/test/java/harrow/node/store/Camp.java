@@ -8,9 +8,11 @@ import harrow.crypto.CertificateAuthority;
 import harrow.crypto.EarlierAuthority;
 import harrow.crypto.Entropy;
 import harrow.crypto.Identity;
+import harrow.protocol.api.Belonging;
 import harrow.protocol.api.Bulk;
 import harrow.protocol.api.Neighbour;
 import harrow.protocol.api.Payload;
+import harrow.protocol.api.Seniority;
 import harrow.store.Draft;
 import harrow.store.GroupStorage;
 import harrow.store.Kept;
@@ -162,6 +164,14 @@ final class Camp implements AutoCloseable {
       tell(replica ->
           IntStream.range(0, count).forEach(i -> replica.put(draft(prefix + i, text), 0)));
       tell(Replica::announce);
+    }
+
+    /** It has known that device, and no other, to belong for so long. */
+    void hasKnown(String device, long forUs) {
+      var join = new Seniority.Join(0, 1, nowUs - forUs, true);
+      var seniority = new Seniority(Map.of(device, join), 0, Set.of());
+      var belonging = new Belonging(Map.of(device, 0), Set.of(), new LinkedHashMap<>(), seniority);
+      tell(replica -> replica.kept().onBelonging(belonging));
     }
 
     /** All of it, as read by a watcher that has waited since this run's first page. */

@@ -61,6 +61,7 @@ class EarlierValuesTest {
   @ValueSource(booleans = {true, false})
   void aThiefsDestroysNoneWhicheverComesFirst(boolean thiefsFirst) {
     Node thief = camp.node("thief");
+    ana.hasKnown("bo", 2 * YEAR_US);
     hold(ana, THEN_US, "closed", "");
     hold(thief, THEN_US + SECOND, "open", "");
     for (Node other : thiefsFirst ? List.of(thief, ana) : List.of(ana, thief)) {

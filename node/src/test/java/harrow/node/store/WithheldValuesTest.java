@@ -1,0 +1,211 @@
+package harrow.node.store;
+
+import static harrow.protocol.station.Agenda.SECOND;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.node.store.Camp.Node;
+import harrow.store.Authors;
+import harrow.store.Held;
+import harrow.store.RecordKind;
+import harrow.store.Replica;
+import harrow.store.SignedRecord;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** X16: a later member is not given what was replaced, and a revocation still uncovers it. */
+class WithheldValuesTest {
+  private static final int KEYS = 60;
+
+  @AutoClose private Camp camp;
+  private Node hq;
+  private Node radio;
+
+  @BeforeEach
+  void pitch(@TempDir Path directory) {
+    camp = new Camp(directory, 1);
+    hq = camp.node("hq");
+    radio = camp.node("radio");
+    camp.link(hq, radio);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLaterMemberIsNotGivenWhatAnotherDeviceHasReplaced(boolean clears) {
+    hq.putMany("door", KEYS, "the secret");
+    camp.settle();
+    for (int i = 0; i < KEYS; i++) {
+      radio.put(clears ? Camp.clearing("door" + i) : Camp.draft("door" + i, "ask"));
+    }
+    camp.settle();
+
+    Node later = arrive("later", hq);
+    Node last = camp.node("last");
+    StringBuilder heard = new StringBuilder();
+    later.tap = last.tap = piece -> heard.append(new String(piece, ISO_8859_1));
+    camp.link(hq, later, last);
+    camp.runFor(20 * SECOND);
+
+    assertThat(heard).contains("door7").doesNotContain("secret");
+    for (Node node : List.of(later, last)) {
+      assertThat(node.values()).isEqualTo(hq.values());
+      assertThat(fingerprintAt(node)).isEqualTo(fingerprintAt(hq));
+      assertThat(node.page().values())
+          .hasSize(KEYS)
+          .allMatch(value -> value.conflicts().isEmpty() && !value.record().lacksPayload());
+    }
+    assertQuiet();
+  }
+
+  /** It may hear of the revocation before or after the member that has the payload. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRevocationUncoversItThroughOtherLaterMembers(boolean hqHearsFirst) {
+    overwrite();
+    Node later = arrive("later", hq);
+    Node last = camp.node("last");
+    camp.link(hq, later, last);
+    camp.settle();
+    radio.kill();
+
+    for (Node node : hqHearsFirst ? List.of(hq, later, last) : List.of(last, later, hq)) {
+      revokeAt(node);
+    }
+
+    assertThat(new Mirror(last).read().conflicts("road")).containsExactly("hq: open");
+    assertThat(textOf(valueAt(last))).isEqualTo("open");
+    assertQuiet();
+  }
+
+  @Test
+  void untilAnEarlierMemberIsInReachItIsToldAsUnknown() {
+    overwrite();
+    Node later = arrive("later", hq);
+    camp.link(hq, later);
+    camp.settle();
+    camp.cut(hq, later);
+    revokeAt(later);
+    later.reboot();
+    revokeAt(later);
+    Node last = camp.node("last");
+    camp.link(later, last);
+    camp.settle();
+
+    for (Node node : List.of(later, last)) {
+      assertThat(valueAt(node).record().lacksPayload()).isTrue();
+      assertThat(valueAt(node).record().draft().clear()).isTrue();
+      assertThat(textOf(valueAt(node))).isEmpty();
+      assertThat(valueAt(node).conflicts()).isEmpty();
+    }
+    assertQuiet();
+
+    radio.kill();
+    revokeAt(hq);
+    camp.link(hq, last);
+    camp.settle();
+    assertThat(valueAt(later).record().lacksPayload()).isFalse();
+    assertThat(textOf(valueAt(later))).isEqualTo("open");
+  }
+
+  /** No higher stamp comes with the payload, so the watcher must be told to forget the clearing. */
+  @Test
+  void aWatcherIsToldAgainOnceThePayloadHasCome() {
+    overwrite();
+    Node later = arrive("later", hq);
+    camp.link(hq, later);
+    camp.settle();
+    camp.cut(hq, later);
+    revokeAt(later);
+    long cursor = later.page().cursor();
+    radio.kill();
+    camp.link(hq, later);
+    revokeAt(hq);
+
+    List<Replica.Value> told = later.with(replica -> replica.read(cursor, Long.MAX_VALUE)).values();
+    assertThat(told).anyMatch(Replica.Value::dropped);
+    assertThat(textOf(told.getLast())).isEqualTo("open");
+  }
+
+  @Test
+  void aMemberThatWasOnlyAwayIsGivenItAndCanUncoverItAlone() {
+    Node away = arrive("away", hq);
+    camp.runFor(SECOND);
+    overwrite();
+    camp.link(hq, away);
+    camp.settle();
+    camp.cut(hq, away);
+
+    revokeAt(away);
+
+    assertThat(textOf(valueAt(away))).isEqualTo("open");
+  }
+
+  @Test
+  void aValueWithoutItsPayloadIsNoLiveMessage() {
+    overwrite();
+    Node later = arrive("later", hq);
+    camp.link(hq, later);
+    camp.settle();
+
+    assertThat(heldAt(later))
+        .map(Held::record)
+        .filteredOn(SignedRecord::lacksPayload)
+        .singleElement()
+        .matches(record -> !Authors.hasSigned(hq.identity.credential(), Camp.GROUP, record));
+  }
+
+  private void overwrite() {
+    hq.put("road", "open");
+    camp.settle();
+    radio.put("road", "mined");
+    camp.settle();
+  }
+
+  /** A new device, which that member knows to belong from now on. */
+  private Node arrive(String name, Node member) {
+    member.hasKnown(name, 0);
+    return camp.node(name);
+  }
+
+  private void revokeAt(Node node) {
+    node.replicas.transact(
+        () -> node.replicas.revoke(Map.of("radio", radio.identity.credential().generation())));
+    camp.settle();
+  }
+
+  private void assertQuiet() {
+    camp.takeTraffic();
+    camp.settle();
+    assertThat(camp.takeTraffic()).isZero();
+  }
+
+  private static long fingerprintAt(Node node) {
+    return node.with(_ -> node.storage.of(Camp.GROUP).fingerprint(RecordKind.VALUE.range()));
+  }
+
+  private static List<Held> heldAt(Node node) {
+    List<Held> all = new ArrayList<>();
+    node.tell(_ ->
+        node.storage
+            .of(Camp.GROUP)
+            .scan(RecordKind.VALUE.range(), _ -> true, (_, held) -> all.add(held)));
+    return all;
+  }
+
+  private static Replica.Value valueAt(Node node) {
+    return node.page().values().getLast();
+  }
+
+  private static String textOf(Replica.Value value) {
+    return new String(value.record().draft().payload().bytes(), UTF_8);
+  }
+}

@@ -1,0 +1,58 @@
+package harrow.store;
+
+import harrow.protocol.api.Seniority;
+import harrow.store.SignedRecord.Form;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Says, for one reply, in what form its asker may have each record (X16). A replaced value's
+ * payload is only for a device that surely belonged when it was put.
+ */
+final class Disclosure {
+  private final Records records;
+
+  /** For how long this node has known the asker to belong, or less than any age if it does not. */
+  private final long belongedUs;
+
+  /** The stamps of each key's values that nothing has replaced. A key may have many writers. */
+  private final Map<Slot, List<Stamp>> heads = new HashMap<>();
+
+  Disclosure(Records records, Seniority seniority, String asker) {
+    this.records = records;
+    belongedUs =
+        seniority.others().get(asker) instanceof Seniority.Join join
+            ? records.shelf.startedUs() + records.nowUs() - join.knownUs()
+            : Long.MIN_VALUE;
+  }
+
+  SignedRecord of(Held held) {
+    SignedRecord record = held.record();
+    boolean mayBeSecret =
+        record.content().kind() == RecordKind.VALUE
+            && !record.erased()
+            && record.draft().payload().bytes().length > 0
+            && StandIn.voiding(held) == null;
+    return mayBeSecret && belongedUs <= ageUs(held) && isReplaced(held)
+        ? record.as(Form.WITHHELD)
+        : record;
+  }
+
+  /** Its age misses the time for which holders were off, and its stamp may be ahead. */
+  private long ageUs(Held held) {
+    records.savedClock.load();
+    return Math.max(
+        records.nowUs() - held.bornUs(), records.clock.nowUs() - held.record().stamp().timeUs());
+  }
+
+  private boolean isReplaced(Held value) {
+    return !heads
+        .computeIfAbsent(
+            records.keyOf(value),
+            key ->
+                new Versions(records.shelf.versions(key))
+                    .heads().stream().map(head -> head.record().stamp()).toList())
+        .contains(value.record().stamp());
+  }
+}
