@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One client, from {@link Switchboard#connect} to {@link Switchboard#disconnect}. */
@@ -22,6 +23,11 @@ public final class Session {
   private final Outlet outlet;
   private final Set<String> wantsKept = new HashSet<>();
   private final Set<String> hearsKept = new HashSet<>();
+
+  /** The groups that it has joined, and those that it has left but of which something is kept. */
+  private final Set<String> remembered = new HashSet<>();
+
+  private boolean mayHaveLeft;
   private boolean connected = true;
 
   /** The weight of the outcomes that it is owed. */
@@ -127,6 +133,35 @@ public final class Session {
     return connected;
   }
 
+  void remember(String group) {
+    remembered.add(group);
+  }
+
+  boolean remembers(String group) {
+    return remembered.contains(group);
+  }
+
+  int rememberedGroups() {
+    return remembered.size();
+  }
+
+  /** If it joins one of those again, it is told again what it has not acknowledged. */
+  void forgetLeft(Predicate<String> hasLeft) {
+    if (!mayHaveLeft) {
+      return;
+    }
+    mayHaveLeft = false;
+    for (String group : remembered.stream().filter(hasLeft).toList()) {
+      if (!hearsKept(group)) {
+        remembered.remove(group);
+        wantsKept.remove(group);
+        if (inboxes.remove(group) instanceof Inbox inbox) {
+          inbox.end();
+        }
+      }
+    }
+  }
+
   /** Says whether its next membership of the group takes the kept messages from the disk. */
   void wantKept(String group, boolean wanted) {
     var _ = wanted ? wantsKept.add(group) : wantsKept.remove(group);
@@ -165,6 +200,7 @@ public final class Session {
       hearsKept.add(view.view().group());
     } else if (notice instanceof Notice.Left left) {
       hearsKept.remove(left.group());
+      mayHaveLeft = true;
     }
     if (connected) {
       outlet.tell(notice);

@@ -52,6 +52,7 @@ public final class Switchboard {
   private final Sends sends = new Sends(this::review);
   private Predicate<String> isLost = _ -> false;
   private final NamedSeats named = new NamedSeats();
+  private final Joins openJoins = new Joins(sessions, this::holds);
   private final Returns returns;
   private final Protocol protocol;
   private final Disk disk;
@@ -233,6 +234,8 @@ public final class Switchboard {
       session.tell(new Notice.Rejected(reason, group, null));
     } else if (isLost.test(group) && !(request.passing() && session.isWindingUp(group))) {
       session.tell(new Notice.Rejected(LOST + group, group, null));
+    } else if (!openJoins.hasRoomFor(session, group)) {
+      session.tell(new Notice.Rejected(Joins.TOO_MANY, group, null));
     } else {
       session.wantKept(group, request.kept());
       boolean isUnsaid = request.after().equals(Optional.of(Position.UNSAID));
@@ -253,6 +256,7 @@ public final class Switchboard {
         store.onConsumer(session, request);
       }
       if (seat.holds(session)) {
+        session.remember(group);
         joins.accept(group);
         if (!request.passing()) {
           named.onBelonging(group);
