@@ -2,7 +2,7 @@
 
 **Found by** the model tester of the operator's tools.
 
-**How it showed.** With a fast clock at a site, a restored coordinator's "leave" vanished, and so did one that was given to a device on its way to another site. `assign` exited with 0.
+**How it showed.** With a fast clock at a site, a restored coordinator's "leave" vanished, and so did one that was given to a device on its way to another site. `assign` exited with 0. The same clock reversed the order of two coordinators whose own were right.
 
 **Cause.** Instructions were ordered by the store's stamps, which any member's wrong clock moves for its whole site. The board also dropped the loser of a conflict under one key.
 
@@ -10,4 +10,4 @@
 
 **Cost.** `assign` also visits a device's former sites, but does not wait to find them.
 
-**Test.** `ObedienceTest.norDoesItIfTheInstructionIsGivenWhileItTravels` and the next; `TallyTest.ofTwoThatCrossedAtARestoreTheLoserIsShownUntilOneIsGivenAgain`.
+**Test.** `ObedienceTest.norDoesItIfTheInstructionIsGivenWhileItTravels` and the next, and `aThirdDevicesClockDoesNotOrderTwoCoordinators`; `TallyTest.ofTwoThatCrossedAtARestoreTheLoserIsShownUntilOneIsGivenAgain`.

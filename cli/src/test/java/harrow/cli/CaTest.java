@@ -375,6 +375,25 @@ class CaTest {
   }
 
   @Test
+  void andAboutOneThatWasKeptAtAnEarlierDeputysEnd() {
+    succeed("appoint ~/ca north --groups ops-* --out ~ ben");
+    succeed("appoint ~/ca south --groups ops-* --out ~ ben");
+    succeed("revoke ~/ca --deputy north --keep ben --out ~/first");
+
+    assertThat(run("revoke ~/ca --deputy south --out ~/second").err())
+        .contains("say what becomes of ben");
+  }
+
+  @Test
+  void theEndOfALaterDeputySaysWhatAnEarlierOneLoses() {
+    succeed("appoint ~/ca north --groups ops-* --out ~ ana ben");
+    succeed("appoint ~/ca south --groups ops-* --out ~ ben");
+
+    assertThat(run("revoke ~/ca --deputy south --keep ben --out ~").err())
+        .contains("north was appointed earlier", "revoke for ben:");
+  }
+
+  @Test
   void anAuthorityListsItsDeputies() throws IOException {
     succeed("appoint ~/ca north --groups ops-* --out ~ cho dev");
     succeed("appoint ~/ca south --groups medics --out ~ eve");

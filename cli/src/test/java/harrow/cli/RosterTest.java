@@ -113,6 +113,19 @@ class RosterTest {
   }
 
   @Test
+  void norDoesItIfTheAuthorityHasLostWhatItIssued() throws IOException {
+    String header = "name,groups,site,coordinators\n";
+    String rows =
+        IntStream.range(0, 65).mapToObj("d%d,ops,hq,d0\n"::formatted).collect(Collectors.joining());
+    roster(header + rows);
+    succeed(APPLY);
+    Files.delete(home.resolve("ca/issued"));
+    roster(header + "ana,ops,hq,d0\n" + rows);
+
+    assertThat(succeed(APPLY)).endsWith("1 new, 1 changed, 64 unchanged\n");
+  }
+
+  @Test
   void eachOfTwoSheetsIsReadByItsOwnHeader() throws IOException {
     roster("name,groups,site\nana,ops,hq\n\nName,Site,Groups\nben,port,medics\n");
 

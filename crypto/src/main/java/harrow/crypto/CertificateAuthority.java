@@ -338,9 +338,11 @@ public final class CertificateAuthority {
     return Optional.of(signRevocation(warrant.name(), warrant.lastGeneration(), spared));
   }
 
-  /** Whether that name has been given to another deputy since. */
-  public boolean hasAppointedSince(Warrant warrant) {
-    return entryOf(warrant.name()).reserved() > endOfBlock(warrant.lastGeneration());
+  /** Whether that name has since been given to another deputy, or kept at another's end. */
+  public boolean mayGoOnWithout(Warrant warrant) {
+    LedgerEntry entry = entryOf(warrant.name());
+    int end = endOfBlock(warrant.lastGeneration());
+    return entry.reserved() > end || entry.generation() > end - DEPUTY_BLOCKS * BLOCK;
   }
 
   public boolean isDeputy() {

@@ -40,6 +40,7 @@ final class FleetHost implements Host {
   private final Consumer<LongConsumer> loop;
   private final Log log;
   private final AssignmentFiles files;
+  private final @Nullable Path list;
   private final ScheduledThreadPoolExecutor alarms =
       new ScheduledThreadPoolExecutor(1, Thread.ofPlatform().name("fleet").daemon().factory());
 
@@ -70,6 +71,7 @@ final class FleetHost implements Host {
     files =
         new AssignmentFiles(settings.state(), settings.spares(), settings.identity(), log::warn);
     FleetOptions fleet = settings.fleet();
+    list = fleet.list();
     agent =
         fleet.group().isEmpty() && fleet.list() == null
             ? null
@@ -101,6 +103,22 @@ final class FleetHost implements Host {
   List<String> groupsGiven(List<String> settings) {
     wake();
     return agent == null ? settings : agent.groupsGiven(settings);
+  }
+
+  @Override
+  public void readList() {
+    if (list instanceof Path file && agent instanceof Agent present) {
+      Runnable read =
+          () -> {
+            try {
+              FleetList latest = FleetList.read(file);
+              loop.accept(_ -> present.follow(latest));
+            } catch (IOException e) {
+              log.warn("this coordinator goes on with its earlier list: " + e.getMessage());
+            }
+          };
+      Thread.ofPlatform().name("fleet-list").daemon().start(read);
+    }
   }
 
   /** The loop is about to run. */

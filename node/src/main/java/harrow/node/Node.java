@@ -128,7 +128,9 @@ public final class Node {
       OwnCredential credential =
           new OwnCredential(
               settings, switchboard.protocol(), store, work -> running.join().submit(work), log);
-      NamedGroups named = new NamedGroups(settings.state(), log::warn);
+      NamedGroups named =
+          new NamedGroups(
+              settings.state(), settings.spares(), settings.identity().name(), log::warn);
       FleetHost fleet =
           new FleetHost(
               settings,

@@ -45,8 +45,13 @@ final class OwnSettings implements Switchboard.Reloader {
   }
 
   void start(long nowUs) {
-    switchboard.stayAfterJoins(group -> latest.options().groups().contains(group));
+    switchboard.stayAfterJoins(group -> latest.options().groups().contains(group), named::note);
     switchboard.windUp(group -> credential.identity().hasLost(group));
+    for (String group : named.forgotten()) {
+      if (credential.identity().latest().grants(group)) {
+        var _ = switchboard.protocol().resign(nowUs, group);
+      }
+    }
     fleet.start(nowUs, first.options().groups());
     take(nowUs, first);
   }
@@ -79,6 +84,7 @@ final class OwnSettings implements Switchboard.Reloader {
       refused.accept(refusal);
       return;
     }
+    fleet.readList();
     done.run();
   }
 

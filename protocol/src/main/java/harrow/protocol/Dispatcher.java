@@ -20,6 +20,7 @@ import harrow.protocol.wire.Reader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Hands each frame, and each change of a link, to the parts of the node that it concerns. */
@@ -49,7 +50,8 @@ final class Dispatcher implements Links.Listener {
           onRevocation.run();
           enforceRevocations();
         };
-    revocations = new RevocationExchange(station, links, enforce, this::dispatch);
+    Predicate<String> isListed = name -> groups.all().stream().anyMatch(it -> it.lists(name));
+    revocations = new RevocationExchange(station, links, isListed, enforce, this::dispatch);
     briefing = new Briefing(station, links, revocations, given, unresolved, groups::greetPeers);
   }
 

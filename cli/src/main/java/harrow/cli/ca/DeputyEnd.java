@@ -1,5 +1,6 @@
 package harrow.cli.ca;
 
+import harrow.cli.front.Words;
 import harrow.crypto.CertificateAuthority;
 import harrow.crypto.CertificateAuthority.Kept;
 import harrow.crypto.Credential;
@@ -111,12 +112,12 @@ final class DeputyEnd {
   /**
    * An operator who lists some names may have forgotten one. And if a later deputy has the name,
    * only the operator knows whether its device is lost, or goes on under that deputy. So it is if
-   * an earlier version may have revoked its key.
+   * an earlier version may have revoked its key, or it was kept at another deputy's end.
    */
   private boolean isLostByDefault(CertificateAuthority ca, Warrant warrant) {
     return lost.isEmpty()
         && devices.isEmpty()
-        && !ca.hasAppointedSince(warrant)
+        && !ca.mayGoOnWithout(warrant)
         && !isUnsure(ca, warrant.name());
   }
 
@@ -201,6 +202,29 @@ final class DeputyEnd {
       say.println(
           "kept %s, with groups %s: once the end is announced, it needs the files in %s"
               .formatted(each.name(), String.join(" ", each.grants()), home));
+    }
+  }
+
+  /** An end voids all the generations below its warrant too, which earlier deputies have. */
+  void warnOfEarlierDeputies(CertificateAuthority ca, Path directory, PrintWriter err)
+      throws IOException {
+    Map<String, Warrant> ended = warrantsOf(ca, directory);
+    for (String other : isWanted() ? WarrantFiles.deputiesOf(directory) : List.<String>of()) {
+      List<String> names =
+          WarrantFiles.hasEnded(directory, other)
+              ? List.of()
+              : WarrantFiles.load(WarrantFiles.ofDeputy(directory, other), ca.authority()).stream()
+                  .filter(it ->
+                      ended.get(it.name()) instanceof Warrant later
+                          && later.lastGeneration() >= it.lastGeneration())
+                  .map(Warrant::name)
+                  .filter(name -> !isRevoked(ca, name))
+                  .toList();
+      if (!names.isEmpty()) {
+        err.println(
+            "warning: %s was appointed earlier, and can no longer sign or revoke for %s: appoint a new deputy for those"
+                .formatted(other, Words.list(names)));
+      }
     }
   }
 

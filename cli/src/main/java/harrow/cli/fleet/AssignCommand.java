@@ -206,7 +206,7 @@ public final class AssignCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     long endMs = clock.nowMs() + (long) (waitS * 1000);
     Set<String> homes = drafts.stream().map(Draft::fleet).collect(Collectors.toSet());
-    lookout.settle(MEETING, at -> homes.contains(at.group));
+    lookout.settle(MEETING, at -> homes.contains(at.group), _ -> true);
     lookout.requireAdmitted();
     Map<String, List<Instruction.Given>> given =
         store(lookout, lookout.read(all -> timed(drafts, all)));
@@ -270,7 +270,12 @@ public final class AssignCommand implements Callable<Integer> {
 
   private void review(Lookout lookout, Map<String, List<FleetList.Device>> byGroup, Tally tally)
       throws IOException, InterruptedException {
-    lookout.settle(Duration.ofMillis((long) (waitS * 1000)));
+    Set<String> asked =
+        byGroup.values().stream()
+            .flatMap(List::stream)
+            .map(FleetList.Device::name)
+            .collect(Collectors.toSet());
+    lookout.settle(Duration.ofMillis((long) (waitS * 1000)), _ -> true, it -> !asked.contains(it));
     List<String> failures =
         lookout.read(
             all -> all.stream().map(Outpost::failure).filter(it -> !it.isEmpty()).toList());

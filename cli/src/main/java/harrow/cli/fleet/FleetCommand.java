@@ -75,7 +75,7 @@ public final class FleetCommand implements Callable<Integer> {
   @Option(
       names = "--wait",
       paramLabel = "SECONDS",
-      description = "Stop looking when no further site has answered for this long. Default: 10.")
+      description = "Stop looking when no further device has answered for this long. Default: 10.")
   private double waitS = 10;
 
   @Mixin private final Desk desk = new Desk();

@@ -23,8 +23,13 @@ import java.util.stream.Stream;
 
 /** A command's visits to some fleet groups, which last until it is closed. */
 final class Lookout implements AutoCloseable {
-  /** Half of the groups that a node can be in. */
-  private static final int MOST_GROUPS = 512;
+  /**
+   * A node has room for a lot, the last one that it is still leaving, and the sites that it waits
+   * at.
+   */
+  private static final int MOST_GROUPS = 320;
+
+  private static final int MOST_WITH_FORMER = 352;
 
   private static final long POLL_MS = 50;
 
@@ -50,7 +55,8 @@ final class Lookout implements AutoCloseable {
                     FleetList.Device::fleet,
                     Collectors.mapping(FleetList.Device::name, Collectors.toSet())));
     synchronized (this) {
-      groups.forEach(it -> outposts.put(it, new Outpost(it, listed.getOrDefault(it, Set.of()))));
+      groups.forEach(it ->
+          outposts.put(it, new Outpost(it, client.node(), listed.getOrDefault(it, Set.of()))));
     }
     groups.forEach(this::visit);
   }
@@ -64,7 +70,7 @@ final class Lookout implements AutoCloseable {
   static List<String> withFormer(List<String> groups, List<FleetList.Device> devices) {
     return Stream.concat(groups.stream(), devices.stream().flatMap(it -> it.former().stream()))
         .distinct()
-        .limit(MOST_GROUPS + MOST_GROUPS / 2)
+        .limit(MOST_WITH_FORMER)
         .toList();
   }
 
@@ -114,17 +120,18 @@ final class Lookout implements AutoCloseable {
   /**
    * Looks for the sites until that long has passed without a further one being found, so a slow
    * uplink here is not taken for their silence. It always reads this node's own disk to the end.
+   *
+   * @param isExcused the devices that need not be found, once another of their site has been
    */
-  void settle(Duration wait) throws IOException, InterruptedException {
-    settle(wait, _ -> true);
-  }
-
-  /** The same, but it looks only for some of the sites. */
-  void settle(Duration wait, Predicate<Outpost> isSought) throws IOException, InterruptedException {
+  void settle(Duration wait, Predicate<Outpost> isSought, Predicate<String> isExcused)
+      throws IOException, InterruptedException {
     long startMs = clock.nowMs();
     for (long leftMs = wait.toMillis(); leftMs > 0; ) {
       Predicate<Outpost> isDone =
-          at -> !isSought.test(at) || at.isSettled(clock.nowMs()) || !at.failure().isEmpty();
+          at ->
+              !isSought.test(at)
+                  || (at.isSettled(clock.nowMs()) && at.hasMetAllBut(isExcused))
+                  || !at.failure().isEmpty();
       if (await(Duration.ofMillis(leftMs), isDone)) {
         break;
       }

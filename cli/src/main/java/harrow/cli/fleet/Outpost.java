@@ -2,6 +2,7 @@ package harrow.cli.fleet;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import harrow.cli.front.Words;
 import harrow.client.Event;
 import harrow.client.Member;
 import harrow.client.StoreEvent;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** What a command has seen of one fleet group. Its {@link Lookout}'s lock guards it. */
@@ -23,7 +25,7 @@ final class Outpost {
   private static final long QUIET_MS = 3000;
 
   final String group;
-  final Board board = new Board();
+  final Board board;
 
   private final Set<String> listed;
 
@@ -46,7 +48,8 @@ final class Outpost {
   private String failure = "";
 
   /** Takes the devices that should be there, other than the one that is looking. */
-  Outpost(String group, Set<String> listed) {
+  Outpost(String group, String me, Set<String> listed) {
+    board = new Board(me);
     this.group = group;
     this.listed = listed;
   }
@@ -57,9 +60,11 @@ final class Outpost {
             .collect(Collectors.toMap(Member::name, Member::incarnation, (_, later) -> later));
     hasLatecomers |= hasView && !members.entrySet().containsAll(next.entrySet());
     members.keySet().forEach(name -> lastSeenMs.put(name, nowMs));
+    boolean hasFoundMore =
+        next.keySet().stream().anyMatch(it -> listed.contains(it) && !lastSeenMs.containsKey(it));
     members = next;
     hasView = true;
-    metMs = metMs == Long.MIN_VALUE && hasMet() ? nowMs : metMs;
+    metMs = hasFoundMore ? nowMs : metMs;
     newsMs = nowMs;
   }
 
@@ -136,7 +141,15 @@ final class Outpost {
     return listed.isEmpty() || listed.stream().anyMatch(members::containsKey);
   }
 
-  /** When it first met the site, or else before any time. */
+  /**
+   * The devices of one site may each have their own way here, so one that answers speaks for no
+   * other.
+   */
+  boolean hasMetAllBut(Predicate<String> isExcused) {
+    return listed.stream().allMatch(it -> members.containsKey(it) || isExcused.test(it));
+  }
+
+  /** When it last found a further device, or else before any time. */
   long metMs() {
     return metMs;
   }
@@ -160,7 +173,9 @@ final class Outpost {
 
   /** Why this node's copy may be stale, or else nothing. */
   String failure() {
-    return failure;
+    return failure.isEmpty() && !board.overflowed().isEmpty()
+        ? "%s has more from %s than can be read".formatted(group, Words.list(board.overflowed()))
+        : failure;
   }
 
   void fail(String reason) {

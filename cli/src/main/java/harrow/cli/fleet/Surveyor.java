@@ -12,6 +12,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** Takes looks at a fleet, or at some of its devices and sites. One thread uses it. */
 final class Surveyor implements AutoCloseable {
@@ -66,10 +67,16 @@ final class Surveyor implements AutoCloseable {
   }
 
   private Survey lookAfresh(boolean stays) throws IOException, InterruptedException {
-    FleetList list;
+    Status status;
     try (Client client = desk.node.attach(_ -> {})) {
-      list = desk.list(statusOf(client));
+      status = statusOf(client);
     }
+    FleetList list = desk.list(status);
+    Set<String> sought =
+        chosenFrom(list).stream()
+            .map(FleetList.Device::name)
+            .filter(it -> !Desk.isRevoked(status, it))
+            .collect(Collectors.toSet());
     List<List<String>> lots = Lookout.lotsOf(new FleetList(chosenFrom(list)).groups());
     Optional<Survey> whole = Optional.empty();
     for (List<String> groups : lots) {
@@ -79,7 +86,7 @@ final class Surveyor implements AutoCloseable {
       Lookout lookout =
           new Lookout(desk.node.socket(), list, Lookout.withFormer(groups, here), clock);
       stay = Optional.of(new Stay(list, lookout));
-      lookout.settle(wait, at -> homes.contains(at.group));
+      lookout.settle(wait, at -> homes.contains(at.group), it -> !sought.contains(it));
       Survey part = survey(lookout, statusOf(lookout.client), list);
       whole = Optional.of(whole.map(earlier -> earlier.and(part)).orElse(part));
       if (!stays || lots.size() > 1) {

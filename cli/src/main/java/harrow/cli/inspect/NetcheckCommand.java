@@ -66,9 +66,22 @@ public final class NetcheckCommand implements Callable<Integer> {
       status.troubles().stream()
           .filter(trouble -> trouble.peer().isEmpty())
           .forEach(trouble -> System.err.println("warning: " + Words.plain(trouble.text())));
-      List<Diagnosis> found = diagnose(client, chosen(status));
-      found.forEach(this::print);
-      return found.stream().allMatch(Diagnosis::ok) ? 0 : 1;
+      List<Target> all = chosen(status);
+      int checked = 0;
+      boolean isWell = true;
+      // One fault settles the answer, and thousands may be missing in a split.
+      for (List<Target> lot : targets.isEmpty() ? Target.lotsOf(all, MOST_PEERS) : List.of(all)) {
+        if (isWell) {
+          List<Diagnosis> found = diagnose(client, lot);
+          found.forEach(this::print);
+          isWell = found.stream().allMatch(Diagnosis::ok);
+          checked += lot.size();
+        }
+      }
+      if (checked < all.size()) {
+        System.err.println("Checked " + checked + " of " + all.size() + " peers.");
+      }
+      return isWell ? 0 : 1;
     }
   }
 
@@ -84,11 +97,7 @@ public final class NetcheckCommand implements Callable<Integer> {
       chosen.add(Target.of(target, status));
     }
     if (targets.isEmpty()) {
-      List<Target> known = Target.known(status);
-      known.stream().limit(MOST_PEERS).forEach(chosen::add);
-      if (known.size() > MOST_PEERS) {
-        System.err.println("Checking " + MOST_PEERS + " of " + known.size() + " peers.");
-      }
+      chosen.addAll(Target.known(status));
     }
     if (chosen.isEmpty()) {
       throw new IOException("this node knows no peers; try `harrow netcheck IP:PORT`");

@@ -9,6 +9,7 @@ import java.net.UnknownHostException;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /**
@@ -40,6 +41,14 @@ record Target(String name, List<String> addresses, boolean needed) {
     return Stream.concat(devices, nameless)
         .distinct()
         .sorted(Comparator.comparing(target -> !target.needed))
+        .toList();
+  }
+
+  /** Lots of that size: the first whatever it holds, and then the rest of the needed. */
+  static List<List<Target>> lotsOf(List<Target> known, int size) {
+    return Stream.concat(
+            known.stream().limit(size), known.stream().skip(size).filter(Target::needed))
+        .gather(Gatherers.windowFixed(size))
         .toList();
   }
 

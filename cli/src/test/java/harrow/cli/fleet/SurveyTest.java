@@ -172,10 +172,21 @@ class SurveyTest {
     assertThat(String.join("\n", new FleetPage(survey(), 0).overview())).contains("stranded: ana");
   }
 
+  @Test
+  void aLookGoesOnForADeviceThatIsSlowerThanItsNeighbour() {
+    Outpost convoy = site("convoy", List.of("ana", "ben", "lost"));
+    view(convoy, List.of("ana/1"));
+    assertThat(convoy.hasMetAllBut("lost"::equals)).isFalse();
+
+    view(convoy, List.of("ana/1", "ben/1"));
+
+    assertThat(convoy.hasMetAllBut("lost"::equals)).isTrue();
+  }
+
   private Outpost site(String site, List<String> names) {
     String group = FleetList.PREFIX + site;
     names.forEach(name -> devices.add(new FleetList.Device(name, site, group)));
-    return outposts.computeIfAbsent(group, _ -> new Outpost(group, Set.copyOf(names)));
+    return outposts.computeIfAbsent(group, _ -> new Outpost(group, "hq", Set.copyOf(names)));
   }
 
   private static void view(Outpost at, List<String> members) {

@@ -6,13 +6,14 @@ import harrow.client.Event;
 import harrow.client.Member;
 import harrow.node.fleet.Board;
 import harrow.node.fleet.Instruction;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** What {@code harrow assign} at hq says of the instructions that stand. */
 class TallyTest {
-  private final Outpost valley = new Outpost("fleet.valley", Set.of("ana"));
+  private final Outpost valley = new Outpost("fleet.valley", "hq", Set.of("ana"));
 
   @Test
   void anOldAnswerOfADeviceThatIsOutOfTouchIsNotPassedOffAsThePresent() {
@@ -60,7 +61,7 @@ class TallyTest {
   @Test
   void anInstructionThatAMoveHasLeftBehindIsShownUntilItIsGivenAgain() {
     meet();
-    Outpost port = new Outpost("fleet.port", Set.of());
+    Outpost port = new Outpost("fleet.port", "hq", Set.of());
     Instruction it = new Instruction("ana", "boats", "hq", new Instruction.Join());
     port.board.take(new Board.Post(it.key(), "hq", "9", it.text(), 0));
     Tally before = review();
@@ -86,6 +87,23 @@ class TallyTest {
     assertThat(review().exitStatus()).isOne();
     obeyed("hq", "3", new Instruction.Leave(List.of()));
     assertThat(review().lines()).containsExactly("leave boats: done by ana");
+  }
+
+  @Test
+  void noInstructionIsLeftOutInSilenceHoweverMany() {
+    Instruction.Wish wordy = new Instruction.Leave(Collections.nCopies(1000, "x".repeat(60)));
+    for (String coordinator : List.of("hq", "north")) {
+      assertThat(valley.failure()).isEmpty();
+      for (int i = 0; i < 200; i++) {
+        Instruction it = new Instruction("ana", "boats-" + i, coordinator, wordy);
+        valley.board.take(new Board.Post(it.key(), coordinator, "1", it.text(), 0));
+      }
+    }
+
+    assertThat(valley.board.instructions())
+        .filteredOn(it -> it.instruction().coordinator().equals("hq"))
+        .hasSize(200);
+    assertThat(valley.failure()).contains("more from north than can be read");
   }
 
   private void obeyed(String coordinator, String stamp, Instruction.Wish wish) {

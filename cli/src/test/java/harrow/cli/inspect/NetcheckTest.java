@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -166,6 +167,16 @@ class NetcheckTest {
 
   private static Status.Peer peer(String name, String address, String reach) {
     return new Status.Peer(name, "", address, reach, 1, 1452, List.of());
+  }
+
+  @Test
+  void noNeededDeviceIsLeftOutForTheirNumber() {
+    List<Target> known =
+        Stream.of("ana", "ben", "cho", "spare")
+            .map(it -> new Target(it, List.of(), !it.equals("spare")))
+            .toList();
+
+    assertThat(Target.lotsOf(known, 2)).containsExactly(known.subList(0, 2), known.subList(2, 3));
   }
 
   @Test

@@ -3,6 +3,7 @@ package harrow.node.clients;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 
 /** Has the node stay again in a group that its settings name, once a client has ended a leave. */
@@ -10,17 +11,26 @@ final class NamedSeats {
   private final Set<String> due = new HashSet<>();
   private Predicate<String> isNamed = _ -> false;
 
-  void name(Predicate<String> groups) {
+  private BiConsumer<String, Boolean> hasLeft = (_, _) -> {};
+
+  void name(Predicate<String> groups, BiConsumer<String, Boolean> listener) {
     isNamed = groups;
+    hasLeft = listener;
+  }
+
+  void onStanding(String group) {
+    hasLeft.accept(group, false);
   }
 
   void onBelonging(String group) {
+    hasLeft.accept(group, false);
     if (isNamed.test(group)) {
       due.add(group);
     }
   }
 
   void onResigned(String group) {
+    hasLeft.accept(group, true);
     due.remove(group);
   }
 

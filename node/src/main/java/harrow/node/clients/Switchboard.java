@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -132,11 +133,16 @@ public final class Switchboard {
     }
     tendSoon();
     seat(group).stand(nowUs);
+    named.onStanding(group);
   }
 
-  /** The node stays in those groups again when a client's join has ended a leave. */
-  public void stayAfterJoins(Predicate<String> isNamed) {
-    named.name(isNamed);
+  /**
+   * The node stays in those groups again when a client's join has ended a leave.
+   *
+   * @param hasLeft is told of each request to leave a group, or to belong to one
+   */
+  public void stayAfterJoins(Predicate<String> isNamed, BiConsumer<String, Boolean> hasLeft) {
+    named.name(isNamed, hasLeft);
   }
 
   /** G17: the node visits those groups only to leave them, or to hand over what it has saved. */

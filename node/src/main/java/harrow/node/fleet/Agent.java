@@ -33,24 +33,15 @@ public final class Agent {
         fleet.isEmpty()
             ? null
             : new Visit(host.switchboard(), me, fleet, key -> isAbout(me, key), host::wake);
-    rounds = list == null ? null : new Rounds(host, without(fleet, list.groups()), list);
+    rounds = list == null ? null : new Rounds(host, fleet, list);
     if (rounds instanceof Rounds visits) {
-      host.switchboard()
-          .whenJoined(group -> {
-            if (!group.equals(fleet)) {
-              visits.onJoin(group);
-            }
-          });
+      host.switchboard().whenJoined(visits::onJoin);
     }
   }
 
   private static boolean isAbout(String device, String key) {
     List<String> parts = Board.partsOf(key);
     return parts.size() > 1 && parts.get(1).equals(device);
-  }
-
-  private static List<String> without(String group, List<String> groups) {
-    return groups.stream().filter(each -> !each.equals(group)).toList();
   }
 
   /** Call it before the node joins anything, with the groups that its settings name. */
@@ -61,6 +52,14 @@ public final class Agent {
   /** Takes the groups that the settings now name, and returns those that the node is to stay in. */
   public List<String> groupsGiven(List<String> named) {
     return obedience.groupsGiven(named);
+  }
+
+  /** Takes the list of the devices that it coordinates, as that now is. */
+  public void follow(FleetList list) {
+    if (rounds != null) {
+      rounds.follow(list);
+      host.wake();
+    }
   }
 
   /** Does what is due, and returns when to be called again, unless it wakes its host first. */

@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
@@ -32,11 +34,24 @@ public final class Board {
   /** The loser of a conflict between two instructions of one key is kept under this prefix. */
   private static final String RIVAL = "rival+";
 
-  /** Four times what a coordinator needs to give 64 devices a credential and 40 groups each. */
-  private static final int MAX_CHARS_OF_AUTHOR = 2 << 20;
+  /** Enough for a coordinator to move 64 devices from 40 groups to 40 others, three times over. */
+  private static final int MAX_CHARS_OF_AUTHOR = 8 << 20;
 
   private final NavigableMap<String, Post> posts = new TreeMap<>();
   private final Map<String, Integer> charsByAuthor = new HashMap<>();
+
+  private final SortedSet<String> overflowed = new TreeSet<>();
+  private final String reader;
+
+  /** All that the node of that name has written itself is kept. */
+  public Board(String reader) {
+    this.reader = reader;
+  }
+
+  /** The authors of whom something was left out for their bound. */
+  public List<String> overflowed() {
+    return List.copyOf(overflowed);
+  }
 
   static String key(String... parts) {
     return String.join("+", parts);
@@ -78,7 +93,10 @@ public final class Board {
   private boolean keep(String place, Post post) {
     int chars = charsByAuthor.getOrDefault(post.author, 0) + charsOf(post);
     chars -= at(place).map(Board::charsOf).orElse(0);
-    if (!writerOf(post.key).equals(post.author) || chars > MAX_CHARS_OF_AUTHOR) {
+    if (!writerOf(post.key).equals(post.author)) {
+      return false;
+    } else if (chars > MAX_CHARS_OF_AUTHOR && !post.author.equals(reader)) {
+      overflowed.add(post.author);
       return false;
     }
     posts.put(place, post);
@@ -103,6 +121,7 @@ public final class Board {
   public void clear() {
     posts.clear();
     charsByAuthor.clear();
+    overflowed.clear();
   }
 
   Optional<Post> at(String key) {

@@ -26,6 +26,9 @@ public interface Host {
   /** Notes the groups that the node is to stay in, so that a later leave by hand stands. */
   void noteNamed(List<String> groups);
 
+  /** Reads the list of the fleet again, and later gives it to {@link Agent#follow}. */
+  void readList();
+
   /** What is wrong on this machine, in words. */
   List<String> troubles();
 

@@ -4,6 +4,7 @@ import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.crypto.Credential;
+import harrow.crypto.Revoked;
 import harrow.node.clients.Request;
 import harrow.node.fleet.Answer.Result;
 import harrow.node.fleet.Instruction.Given;
@@ -140,7 +141,18 @@ final class Obedience {
   }
 
   private Stream<Given> fromCoordinators(Visit visit) {
-    return visit.board.instructionsFor(host.identity().name()).filter(this::isFromCoordinator);
+    return visit
+        .board
+        .instructionsFor(host.identity().name())
+        .filter(this::isFromCoordinator)
+        .filter(given -> !mayBeVoid(given, visit));
+  }
+
+  /** The store drops what a revocation voids, but only while its disk works. */
+  private boolean mayBeVoid(Given given, Visit visit) {
+    Map<String, Integer> upTo = host.switchboard().protocol().bulk().revoked();
+    Revoked revoked = Revoked.of(upTo, given.instruction().coordinator());
+    return revoked.coversAll() || (visit.mayBeStale() && !revoked.equals(Revoked.NOT));
   }
 
   private boolean isFromCoordinator(Given given) {
@@ -187,16 +199,12 @@ final class Obedience {
     }
   }
 
-  /** It is obeyed only while the node runs with that very credential, or a later one. */
   private void widen(long nowUs, Instruction.Widen sent) {
     Credential offered =
         Assignments.check(sent.credential(), host.identity().authority())
             .orElseThrow(() ->
                 new IllegalArgumentException("that credential is damaged, or another authority's"));
-    Credential held = host.identity().latest();
-    boolean wasSent = inForce.credential().filter(offered::equals).isPresent();
-    if (held.equals(offered)
-        || (held.isLaterOfSameDevice(offered) && (wasSent || held.grantsAllOf(offered)))) {
+    if (hasTaken(offered)) {
       return;
     } else if (inForce
         .credential()
@@ -206,7 +214,7 @@ final class Obedience {
     }
     var _ = host.identity().restartedWith(offered, Base64.getDecoder().decode(sent.pass()));
     inForce = inForce.with(offered, sent.pass());
-    if (!offered.widens(held)) {
+    if (!offered.widens(host.identity().latest())) {
       // Its links and views name the credential in use, which a revocation could void alone (G11).
       throw new IllegalArgumentException(
           "it takes that credential only at a restart of its node"
@@ -312,7 +320,7 @@ final class Obedience {
   private Answer answerTo(Given given, List<Given> own) {
     Instruction it = given.instruction();
     String stamp = given.stamp();
-    if (!isFromCoordinator(given) && !isIn(inForce, given)) {
+    if (!isFromCoordinator(given) && !hasObeyed(given)) {
       return new Answer(
           stamp,
           Result.REFUSED,
@@ -323,6 +331,26 @@ final class Obedience {
       return new Answer(stamp, Result.OVERTAKEN, "it has a later instruction from " + who);
     }
     return answerToObeyed(given);
+  }
+
+  private boolean hasObeyed(Given given) {
+    return given.instruction().wish() instanceof Instruction.Widen sent
+        ? Assignments.check(sent.credential(), host.identity().authority())
+            .filter(this::hasTaken)
+            .isPresent()
+        : isIn(inForce, given);
+  }
+
+  /** Whether the node runs with that very credential, or has gone on to a later one. */
+  private boolean hasTaken(Credential offered) {
+    Credential held = host.identity().latest();
+    boolean wasSent =
+        inForce
+            .credential()
+            .filter(it -> it.grantsAllOf(offered) && !offered.isLaterOfSameDevice(it))
+            .isPresent();
+    return held.equals(offered)
+        || (held.isLaterOfSameDevice(offered) && (wasSent || held.grantsAllOf(offered)));
   }
 
   private Answer answerToObeyed(Given given) {

@@ -31,6 +31,9 @@ final class Rounds {
   /** So that a start does not fill the coordinator's uplink. */
   private static final int AT_ONCE = 16;
 
+  /** A quarter of the groups that a node can be in. Further sites that owe an answer take turns. */
+  static final int MOST_STAYS = 256;
+
   private static final long LOOK_US = SECOND;
 
   private static final class Call {
@@ -49,6 +52,7 @@ final class Rounds {
 
   private final Host host;
   private final String me;
+  private final String ownGroup;
 
   /** For each listed group, how long the node will wait if it next finds nobody there. */
   private final Map<String, Long> backOffUs = new HashMap<>();
@@ -59,27 +63,50 @@ final class Rounds {
   /** The group of each listed device. */
   private final Map<String, String> homes = new HashMap<>();
 
-  private final Map<String, Call> calls = new HashMap<>();
+  /** The oldest is first, and is the first to make way. */
+  private final Map<String, Call> calls = new LinkedHashMap<>();
+
   private final Set<String> joined = new LinkedHashSet<>();
   private long lookUs = Long.MIN_VALUE;
 
-  Rounds(Host host, List<String> groups, FleetList list) {
+  /** It leaves out the group in which this device reports, since it is always there. */
+  Rounds(Host host, String ownGroup, FleetList list) {
     this.host = host;
-    list.devices().forEach(device -> homes.put(device.name(), device.fleet()));
+    this.ownGroup = ownGroup;
     me = host.identity().name();
-    groups.forEach(group -> backOffUs.put(group, FIRST_BACK_OFF_US));
-    groups.forEach(group -> dueUs.put(group, Long.MIN_VALUE));
+    follow(list);
+  }
+
+  void follow(FleetList list) {
+    homes.clear();
+    list.devices().forEach(device -> homes.put(device.name(), device.fleet()));
+    Set<String> groups = new LinkedHashSet<>(list.groups());
+    groups.remove(ownGroup);
+    backOffUs.keySet().retainAll(groups);
+    dueUs.keySet().retainAll(groups);
+    for (String group : groups) {
+      if (backOffUs.putIfAbsent(group, FIRST_BACK_OFF_US) == null && !calls.containsKey(group)) {
+        dueUs.put(group, Long.MIN_VALUE);
+      }
+    }
   }
 
   /** A client has joined it, and may leave an instruction there. */
   void onJoin(String group) {
-    if (group.startsWith(FleetList.PREFIX) && !calls.containsKey(group) && joined.add(group)) {
+    if (group.startsWith(FleetList.PREFIX)
+        && !group.equals(ownGroup)
+        && !calls.containsKey(group)
+        && joined.add(group)) {
       host.wake();
     }
   }
 
   /** Returns when to be called again. */
   long advance(long nowUs) {
+    if (!joined.isEmpty()) {
+      // The commands read the list afresh, and may know of a move that this node does not.
+      host.readList();
+    }
     for (String group : List.copyOf(joined)) {
       begin(nowUs, group);
     }
@@ -118,10 +145,16 @@ final class Rounds {
   }
 
   private void endFinished(long nowUs) {
+    long spare =
+        calls.values().stream().filter(call -> !call.visit.isShared()).count()
+            - MOST_STAYS
+            - AT_ONCE;
     for (Iterator<Map.Entry<String, Call>> all = calls.entrySet().iterator(); all.hasNext(); ) {
       Map.Entry<String, Call> each = all.next();
-      if (isFinished(nowUs, each.getKey(), each.getValue())) {
-        end(nowUs, each.getKey(), each.getValue().visit);
+      Visit visit = each.getValue().visit;
+      if (isFinished(nowUs, each.getKey(), each.getValue()) || (spare > 0 && !visit.isShared())) {
+        spare -= visit.isShared() ? 0 : 1;
+        end(nowUs, each.getKey(), visit);
         all.remove();
       }
     }
@@ -129,8 +162,9 @@ final class Rounds {
 
   private void end(long nowUs, String group, Visit visit) {
     if (backOffUs.get(group) instanceof Long waitUs) {
+      boolean isOwed = awaitsAnswer(group, visit.board);
       boolean met = visit.hasCompany();
-      dueUs.put(group, nowUs + (met ? PERIOD_US : waitUs));
+      dueUs.put(group, nowUs + (isOwed ? FIRST_BACK_OFF_US : met ? PERIOD_US : waitUs));
       backOffUs.put(group, met ? FIRST_BACK_OFF_US : Math.min(2 * waitUs, PERIOD_US));
     }
     visit.close(nowUs);

@@ -33,7 +33,7 @@ final class Visit implements Outlet {
   /** A join or a put that was refused is tried again after this. */
   private static final long RETRY_US = 5 * SECOND;
 
-  final Board board = new Board();
+  final Board board;
 
   private final Switchboard switchboard;
   private final Session session;
@@ -49,6 +49,7 @@ final class Visit implements Outlet {
   private Event.@Nullable View view;
   private boolean joined;
   private boolean informed;
+  private boolean mayBeStale;
   private long puts;
   private long retryUs = Long.MIN_VALUE;
   private long newsUs;
@@ -60,6 +61,7 @@ final class Visit implements Outlet {
     this.group = group;
     this.keys = keys;
     this.wake = wake;
+    board = new Board(me);
     session = switchboard.connect(this);
   }
 
@@ -113,8 +115,14 @@ final class Visit implements Outlet {
           when unstored.remove(stored.ref()) instanceof Map.Entry<String, String> put ->
           board.take(new Board.Post(put.getKey(), me, stored.stamp().text(), put.getValue(), 0));
       case StoreNotice.Mark.SNAPSHOT_BEGIN -> board.clear();
-      case StoreNotice.Mark.CAUGHT_UP -> informed = joined;
-      case StoreNotice.WatchFailed _ -> informed = joined;
+      case StoreNotice.Mark.CAUGHT_UP -> {
+        informed = joined;
+        mayBeStale = false;
+      }
+      case StoreNotice.WatchFailed _ -> {
+        informed = joined;
+        mayBeStale = true;
+      }
       default -> {}
     }
   }
@@ -142,6 +150,11 @@ final class Visit implements Outlet {
   /** Whether the board has all that the first view's members held, or all that it can get. */
   boolean isInformed() {
     return informed && view != null;
+  }
+
+  /** Whether the store has failed, so that the board may hold what a revocation has voided. */
+  boolean mayBeStale() {
+    return mayBeStale;
   }
 
   /** When it joined, or last had a view or a value. */

@@ -1,59 +1,157 @@
 package harrow.node.state;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import harrow.crypto.SavedText;
+import harrow.crypto.TextFiles;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
- * The groups that the node's settings named when it last read them. That tells a leave which came
- * after the naming, and should stand, from a naming which came after the leave.
+ * The groups that the node's settings named when it last read them, and those of them that the
+ * device has since left. That tells a leave which came after the naming, and should stand, from a
+ * naming which came after the leave. Once there has been such a leave it has a second copy, like
+ * the revocations, so that an old or empty state directory does not undo it.
  */
 public final class NamedGroups {
-  private final Path file;
-  private final Consumer<String> warn;
-  private volatile Set<String> names;
+  /** The serial stays 0 until the first leave, and then counts the changes. */
+  private record Copy(long serial, Set<String> names, Set<String> left) {
+    static final Copy NONE = new Copy(0, Set.of(), Set.of());
+  }
 
-  public NamedGroups(Path state, Consumer<String> warn) {
+  /** A line is a group's name, unless it begins with one of these, as no name can. */
+  private static final String SERIAL = "!serial ";
+
+  private static final String LEFT = "!left ";
+  private static final String DEVICE = "!device ";
+
+  private static final Duration RETRY = Duration.ofSeconds(1);
+
+  private final Path file;
+  private final List<Path> spares;
+  private final String device;
+  private final Consumer<String> warn;
+  private final Set<String> forgotten;
+  private final AtomicBoolean isWriting = new AtomicBoolean();
+  private volatile Copy latest;
+  private volatile Copy saved;
+
+  /** Of the spare places, all are read and the first is written. */
+  public NamedGroups(Path state, List<Path> spares, String device, Consumer<String> warn) {
     file = state.resolve("groups");
+    this.spares = spares.stream().map(place -> place.resolve("groups-left")).toList();
+    this.device = device;
     this.warn = warn;
-    names = read(file);
+    Copy inState = read(file);
+    saved = inState;
+    latest =
+        this.spares.stream()
+            .map(this::read)
+            .filter(spare -> spare.serial > inState.serial)
+            .max(Comparator.comparingLong(Copy::serial))
+            .orElse(inState);
+    forgotten = latest.equals(inState) ? Set.of() : latest.left;
   }
 
   public boolean has(String group) {
-    return names.contains(group);
+    return latest.names.contains(group);
+  }
+
+  /**
+   * The leaves that the state directory may have lacked at the start, and that must be made again.
+   */
+  public Set<String> forgotten() {
+    return forgotten;
   }
 
   /** Returns at once, since the disk may hang. */
   public void replace(List<String> groups) {
-    Set<String> latest = Set.copyOf(groups);
-    if (!latest.equals(names)) {
-      names = latest;
-      Thread.ofPlatform().name("named-groups").daemon().start(this::write);
+    update(Set.copyOf(groups), latest.left::contains);
+  }
+
+  /** Notes that the device has left a group, or belongs to it again. It returns at once too. */
+  public void note(String group, boolean hasLeft) {
+    Set<String> before = latest.left;
+    update(latest.names, each -> each.equals(group) ? hasLeft : before.contains(each));
+  }
+
+  private void update(Set<String> names, Predicate<String> hasLeft) {
+    Set<String> left = names.stream().filter(hasLeft).collect(Collectors.toUnmodifiableSet());
+    if (!names.equals(latest.names) || !left.equals(latest.left)) {
+      latest = new Copy(latest.serial == 0 && left.isEmpty() ? 0 : latest.serial + 1, names, left);
+    }
+    save();
+  }
+
+  private void save() {
+    if (!latest.equals(saved) && isWriting.compareAndSet(false, true)) {
+      Thread.ofPlatform().name("named-groups").daemon().start(this::writeUntilSaved);
     }
   }
 
-  private static Set<String> read(Path file) {
+  private void writeUntilSaved() {
+    for (boolean hasWarned = false; !latest.equals(saved); ) {
+      Copy next = latest;
+      try {
+        writeSpare(next);
+        TextFiles.writePrivate(file, textOf(next));
+        saved = next;
+      } catch (IOException e) {
+        if (!hasWarned) {
+          warn.accept("until this is mended, a restart may undo a leave: " + e.getMessage());
+        }
+        hasWarned = true;
+        LockSupport.parkNanos(RETRY.toNanos());
+      }
+    }
+    isWriting.set(false);
+    save();
+  }
+
+  private void writeSpare(Copy next) {
     try {
-      return Set.copyOf(Files.readAllLines(file, UTF_8));
+      if (next.serial > 0 && !spares.isEmpty() && !read(spares.getFirst()).equals(next)) {
+        TextFiles.writePrivate(spares.getFirst(), textOf(next));
+      }
     } catch (IOException _) {
-      // Then every group counts as newly named, and is joined.
-      return Set.of();
+      // The credentials may be read-only, and the node can do without it.
     }
   }
 
-  private synchronized void write() {
-    try {
-      Path draft = Files.write(file.resolveSibling("groups.new"), names, UTF_8);
-      Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-    } catch (IOException e) {
-      warn.accept(
-          "cannot save which groups the settings name, so a restart may undo a leave: " + e);
+  private String textOf(Copy copy) {
+    List<String> lines = new ArrayList<>(copy.names);
+    if (copy.serial > 0) {
+      lines.addAll(List.of(DEVICE + device, SERIAL + copy.serial));
+      copy.left.forEach(group -> lines.add(LEFT + group));
     }
+    return lines.stream().sorted().map(line -> line + "\n").collect(Collectors.joining());
+  }
+
+  /** Without a copy, every group counts as newly named, and is joined. */
+  private Copy read(Path from) {
+    try {
+      List<String> lines = SavedText.read(from).lines().toList();
+      return after(DEVICE, lines).allMatch(device::equals)
+          ? new Copy(
+              after(SERIAL, lines).mapToLong(Long::parseLong).findFirst().orElse(0),
+              lines.stream().filter(line -> !line.startsWith("!")).collect(Collectors.toSet()),
+              after(LEFT, lines).collect(Collectors.toSet()))
+          : Copy.NONE;
+    } catch (IOException | NumberFormatException absentOrDamaged) {
+      return Copy.NONE;
+    }
+  }
+
+  private static Stream<String> after(String mark, List<String> lines) {
+    return lines.stream().filter(it -> it.startsWith(mark)).map(it -> it.substring(mark.length()));
   }
 }

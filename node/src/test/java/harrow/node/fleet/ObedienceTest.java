@@ -13,6 +13,7 @@ import harrow.node.clients.Request;
 import harrow.node.fleet.Answer.Result;
 import harrow.node.fleet.Instruction.Given;
 import harrow.node.fleet.Region.Device;
+import harrow.node.store.InlineStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -369,6 +370,72 @@ class ObedienceTest {
     region.run(2 * MINUTE);
 
     assertThat(hq.switchboard().protocol().absence("ops").missing()).doesNotContain("ana");
+  }
+
+  @Test
+  void aRevokedCoordinatorIsNotObeyedThoughAFullDiskKeepsItsInstruction() {
+    answerTo(north.instruct(ana, "evac", JOIN));
+    ana.store.fault = InlineStore.Fault.FULL;
+    hq.switchboard().protocol().revoke(region.nowUs, region.ca.revoke("north").encode());
+    region.run(3 * SECOND);
+
+    ana.widen(region.nowUs, region.ca.widen(ana.identity().latest(), List.of("evac")));
+    region.run(MINUTE);
+
+    assertThat(ana.groups()).containsExactly("ops");
+  }
+
+  @Test
+  void aCredentialThatWasTakenStaysDoneWhenItsCoordinatorIsNoLongerNamed() {
+    Given wider = widen(ana);
+    answerTo(wider);
+    ana.coordinators = List.of("north");
+
+    groupsUnder("ops");
+
+    assertThat(answerTo(wider).result()).isEqualTo(Result.DONE);
+  }
+
+  @Test
+  void aThirdDevicesClockDoesNotOrderTwoCoordinators() {
+    speedUpTheValley();
+    region.cutOff.add("north");
+    answerTo(hq.instruct(ana, "boats", JOIN));
+    north.instruct(ana, "boats", LEAVE);
+
+    region.cutOff.clear();
+    region.run(MINUTE);
+
+    assertThat(ana.groups()).containsExactly("ops");
+  }
+
+  @Test
+  void aRunningCoordinatorStaysAtTheSiteToWhichADeviceHasMoved() {
+    ana.fleet = "fleet.port";
+    ana.restart();
+    region.cutOff.add("valley");
+    hq.instruct(ana, "boats", JOIN);
+    region.run(5 * MINUTE);
+
+    region.cutOff.clear();
+
+    region.await(2 * HEAL_US, () -> ana.groups().contains("boats"));
+  }
+
+  @Test
+  void sitesThatOweAnAnswerLeaveACoordinatorRoomAndTakeTurns() {
+    north.kill();
+    region.cutOff.add("valley");
+    hq.instruct(ana, "boats", JOIN);
+    for (int i = 0; i < Rounds.MOST_STAYS + 60; i++) {
+      hq.instruct(region.add("v" + i, "v" + i), "boats", JOIN);
+    }
+    region.run(HEAL_US);
+    assertThat(hq.memberships()).hasSizeLessThan(Rounds.MOST_STAYS + 40);
+
+    region.cutOff.clear();
+
+    region.await(5 * MINUTE, () -> ana.groups().contains("boats"));
   }
 
   private List<String> groupsUnder(String named) {

@@ -190,7 +190,7 @@ final class Region implements AutoCloseable {
           new MachineTime(() -> nowUs, () -> EPOCH_US + nowUs + wallErrorUs, "boot", 0);
       store = new InlineStore(state.resolve("store"), identity, time, entropy, Limits.DEFAULT);
       switchboard.useStore(new Prompt(), identity.authority(), entropy);
-      switchboard.stayAfterJoins(named::contains);
+      switchboard.stayAfterJoins(named::contains, (_, _) -> {});
       switchboard.windUp(group -> identity.hasLost(group));
       agent = new Agent(this, reports ? fleet() : "", coordinators, files.load(), list());
       agent.start(nowUs, named);
@@ -451,6 +451,11 @@ final class Region implements AutoCloseable {
 
     @Override
     public void noteNamed(List<String> groups) {}
+
+    @Override
+    public void readList() {
+      inFlight.add(new Arrival(nowUs + MS, ++serial, () -> agent.follow(list())));
+    }
 
     @Override
     public List<String> troubles() {

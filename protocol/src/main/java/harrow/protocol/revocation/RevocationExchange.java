@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,6 +72,8 @@ public final class RevocationExchange {
   private final Station station;
   private final Revocations known;
   private final Links links;
+  private final FarTurns turns;
+  private final Predicate<String> isListed;
   private final Runnable enforce;
   private final BiConsumer<Link, Reader> deliver;
   private final Map<Link, Wait> waits = new LinkedHashMap<>();
@@ -82,15 +85,25 @@ public final class RevocationExchange {
   /** The links that have been sent a digest since an operator last handed a revocation in. */
   private final Set<Link> asked = new LinkedHashSet<>();
 
+  /** What this node knew then. */
+  private byte[] askedAbout = new byte[0];
+
   /**
+   * @param isListed whether a view of this node's lists that device
    * @param enforce run whenever a revocation has been learned
    * @param deliver given each frame that was held back, in order
    */
   public RevocationExchange(
-      Station station, Links links, Runnable enforce, BiConsumer<Link, Reader> deliver) {
+      Station station,
+      Links links,
+      Predicate<String> isListed,
+      Runnable enforce,
+      BiConsumer<Link, Reader> deliver) {
     this.station = station;
     this.known = station.revocations;
     this.links = links;
+    this.isListed = isListed;
+    turns = new FarTurns(station.agenda);
     this.enforce = enforce;
     this.deliver = deliver;
   }
@@ -107,9 +120,13 @@ public final class RevocationExchange {
 
   /** Sends every peer the digest, which it settles only once it has all that this node knows. */
   public void askForReceipts() {
-    asked.clear();
+    if (!Arrays.equals(askedAbout, known.digest())) {
+      askedAbout = known.digest();
+      asked.clear();
+    }
     for (Link link : links.all()) {
-      if (link.isInUse() || link.isLively()) {
+      // An operator may hand in hundreds that the node has taken already, each for its verdict.
+      if ((link.isInUse() || link.isLively()) && !asked.contains(link)) {
         link.send(Codec.encode(preambleFor(link)), Urgency.EXPRESS);
       }
     }
@@ -218,7 +235,7 @@ public final class RevocationExchange {
 
   public void onCompare(Link link, Compare compare) {
     Sketch sketch = new Sketch(compare.salt(), compare.sketch());
-    if (!maySketch(link, true)) {
+    if (turns.mustWait(link) || !maySketch(link, true)) {
       questions.put(link, compare);
       return;
     }
@@ -269,6 +286,10 @@ public final class RevocationExchange {
       ask(link, wait);
     } else if (revoked.why() == Revoked.Why.DIGEST_SETTLED) {
       link.onHoldEnded();
+      if (link.hasSettledDigests()) {
+        // It has had the answer from another.
+        questions.remove(link);
+      }
     }
   }
 
@@ -303,7 +324,7 @@ public final class RevocationExchange {
     }
     if (!areInTime) {
       throw new IllegalArgumentException(
-          "the deputy that signed it has been ended: revoke that name at the authority");
+          "the deputy that signed it, or a later one for that name, has been ended: revoke that name at the authority");
     }
     return areTrue;
   }
@@ -311,14 +332,35 @@ public final class RevocationExchange {
   private void announce(List<byte[]> news, @Nullable Link source) {
     boolean revoked =
         known.covers(station.identity.name(), station.identity.credential().generation());
+    List<byte[]> pressing =
+        news.size() > MAX_NEWS
+            ? news.stream().filter(this::isPressing).limit(MAX_NEWS).toList()
+            : List.of();
+    if (news.size() > MAX_NEWS) {
+      turns.onNews(news.size());
+    }
     for (Link link : links.all()) {
       if (link.isInUse() && link != source) {
+        if (!pressing.isEmpty()) {
+          link.send(Codec.encode(new Revoked(Revoked.Why.NEWS, pressing)), Urgency.EXPRESS);
+        }
+        turns.onTold(link);
         // A peer hangs up when it hears of our own, so that must not outrun what it has yet to get.
         boolean byDigest = news.size() > MAX_NEWS || (revoked && !link.hasSettledDigests());
         var frame = byDigest ? preambleFor(link) : new Revoked(Revoked.Why.NEWS, news);
         link.send(Codec.encode(frame), Urgency.EXPRESS);
       }
     }
+  }
+
+  /**
+   * Whether it shuts out another device that may be reading now, and so cannot wait for a long
+   * list.
+   */
+  private boolean isPressing(byte[] statement) {
+    return Revocation.nameIn(statement)
+        .filter(name -> !name.equals(station.identity.name()) && isListed.test(name))
+        .isPresent();
   }
 
   private void releaseThoseCaughtUpWith() {
@@ -346,6 +388,7 @@ public final class RevocationExchange {
 
   public void onReset(Link link) {
     asked.remove(link);
+    turns.onReset(link);
     questions.remove(link);
     Wait wait = waits.remove(link);
     if (wait != null) {

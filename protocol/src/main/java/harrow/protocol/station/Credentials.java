@@ -41,6 +41,17 @@ public final class Credentials {
 
   Credentials(Identity identity) {
     this.identity = identity;
+    keepOwn(identity.credential());
+  }
+
+  /**
+   * The register may name it after the device has gone back to an earlier one, and the device can
+   * then sign on only if it has it (G11).
+   */
+  private void keepOwn(Credential own) {
+    if (own.generation() > 0) {
+      learn(own);
+    }
   }
 
   /** This device, with every credential that it has taken since it started (G11). */
@@ -50,6 +61,7 @@ public final class Credentials {
 
   public void widenOwn(Credential wider) {
     identity = identity.widenedBy(wider);
+    keepOwn(wider);
   }
 
   /** Returns that credential, checked against the authority, or null if it is not held. */

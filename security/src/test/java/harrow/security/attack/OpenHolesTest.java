@@ -10,9 +10,12 @@ import harrow.protocol.api.Event;
 import harrow.protocol.api.Payload;
 import harrow.protocol.api.Result;
 import harrow.protocol.api.Send;
+import harrow.protocol.frame.Frame;
+import harrow.protocol.frame.LoadFrame;
 import harrow.protocol.frame.ReceiptFrame;
 import harrow.protocol.frame.RollCallFrame.Cause;
 import harrow.protocol.frame.Signers;
+import harrow.protocol.frame.StreamFrame;
 import harrow.protocol.frame.StreamFrame.Ordered;
 import harrow.protocol.frame.StreamFrame.Submit;
 import harrow.protocol.frame.TagSum;
@@ -25,6 +28,7 @@ import harrow.security.mesh.Host;
 import harrow.security.mesh.Implant;
 import harrow.security.mesh.Mesh;
 import harrow.testing.OpenBug;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -69,6 +73,58 @@ class OpenHolesTest {
     assertThat(members.getFirst().all(Event.Rekeying.class))
         .as("views ended by a device that none listed")
         .isEmpty();
+  }
+
+  @Test
+  @OpenBug(id = "B2342", failsWith = "views that list")
+  void aFalseRootCannotListMembersThatAreNotThere() {
+    Usurper usurper = new Usurper();
+    int listed = listEverybody(usurper).size();
+
+    usurper.siege.mesh.runFor(SECOND);
+
+    assertThat(usurper.victim.all(Event.View.class))
+        .as("views that list members who have another key")
+        .noneMatch(view -> view.members().size() == listed);
+  }
+
+  /** It passes messages on, and ignores all else. */
+  @Test
+  @OpenBug(id = "B2343", failsWith = "sealed under the key")
+  void aListedRootThatNeverCallsTheRollDoesNotKeepADeadMembersKeyInUse() {
+    Mesh mesh = new Mesh(1, 40 * MS);
+    List<Host> all = mesh.sites(3, 4, 15 * SECOND);
+    new Implant(all.getFirst())
+        .record(new ArrayList<>(), frame -> !(frame instanceof Frame.ForGroup));
+    Host sender = all.get(1);
+    sender.forgetEvents();
+
+    all.get(7).freeze(true);
+    mesh.runFor(60 * SECOND);
+    sender.send(GROUP, "a minute after the crash");
+    mesh.runFor(SECOND);
+
+    assertThat(sender.all(Event.View.class).isEmpty() && sender.count(Counter.MESSAGES_SENT) > 0)
+        .as("sealed under the key of a member that crashed a minute ago")
+        .isFalse();
+  }
+
+  @Test
+  @OpenBug(id = "B50", failsWith = "stable beside")
+  void aMemberThatNeverAcknowledgesDoesNotKeepSendsFromBecomingStable() {
+    Mesh mesh = new Mesh(1, 40 * MS);
+    List<Host> all = mesh.sites(3, 4, 15 * SECOND);
+    new Implant(all.get(7))
+        .record(
+            new ArrayList<>(),
+            frame -> !(frame instanceof StreamFrame || frame instanceof LoadFrame.Behind));
+
+    all.getLast().send(GROUP, "is anybody there?");
+    mesh.runFor(14 * SECOND);
+
+    assertThat(all.getLast().results())
+        .as("stable beside a staller")
+        .anyMatch(Result.Stable.class::isInstance);
   }
 
   @Test

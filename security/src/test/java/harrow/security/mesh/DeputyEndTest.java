@@ -4,12 +4,15 @@ import static harrow.protocol.station.Agenda.SECOND;
 import static harrow.security.mesh.Mesh.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import harrow.crypto.CertificateAuthority;
 import harrow.crypto.CertificateAuthority.Kept;
 import harrow.crypto.Identity;
 import harrow.crypto.Revocation;
+import harrow.crypto.Warrant;
 import harrow.protocol.api.Status;
+import harrow.testing.OpenBug;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -76,6 +79,32 @@ class DeputyEndTest {
     ana.revoke(appoint("ben").revoke("ben").encode());
 
     mesh.awaitView(10 * SECOND, List.of(ana, cho));
+  }
+
+  @Test
+  @OpenBug(id = "B1600", failsWith = "a kept device")
+  void anEndedDeputyShutsNobodyOutThroughANodeThatHasNotHeard() {
+    Host device = startBen();
+    mesh.split(List.of(cho));
+    ana.revoke(kept.end().encode());
+    mesh.runFor(10 * SECOND);
+
+    cho.revoke(north.revoke("ben").encode());
+    mesh.heal();
+    mesh.runFor(30 * SECOND);
+
+    assertThat(Mesh.shareView(GROUP, List.of(ana, cho, device))).as("a kept device is in").isTrue();
+  }
+
+  @Test
+  @OpenBug(id = "B2340", failsWith = "a deputy in office")
+  void theEndOfALaterDeputyLeavesAnEarlierOneAbleToRevoke() {
+    Warrant later = appoint("ben").warrants().getFirst();
+    ana.revoke(mesh.ca.keep(later, List.of(ben.credential())).end().encode());
+
+    Throwable refusal = catchThrowable(() -> ana.revoke(north.revoke("ben").encode()));
+
+    assertThat(refusal).as("the refusal of a deputy in office").isNull();
   }
 
   private CertificateAuthority appoint(String name) {

@@ -127,6 +127,20 @@ class WideningTest {
   }
 
   @Test
+  void alsoIfOnlyItsCredentialWasPutBack() {
+    Identity narrower = bo.identity();
+    runBoAs(narrower.under(mesh.ca.widen(narrower.credential(), List.of(BOATS))));
+    hosts.get(1).resign(GROUP);
+    mesh.runFor(5 * SECOND);
+    hosts.get(1).kill();
+
+    hosts.set(1, mesh.start(narrower, "far").restart(hosts.get(1).disk()).join(GROUP));
+    mesh.runFor(20 * SECOND);
+
+    assertBoIsOwedAsOneAndPresentAs(1);
+  }
+
+  @Test
   void evenIfTheLaterCredentialHasFewerGroups() {
     Identity wide = mesh.enrol("dee", GROUP, BOATS);
     Host first = mesh.start(wide.under(mesh.ca.signAgain("dee", List.of(GROUP))), "far");
