@@ -13,8 +13,8 @@
 | When does a sender get its own change back? | Once anybody else has written that uid. | Always, which doubles a feed's traffic. Or only if the rival is unread, which TCP does not show. |
 | What does the server do when its node has lost changes? | It undoes them once the node has caught up. | At the snapshot's end, which would delete the whole map from every phone while an empty node refills. Or putting them again, which is a second store once more. |
 | How does a client that was away learn of a deletion? | The deletion is stored for as long as the marker would have lasted. On a map that is half full it is a bare clearing, so that deleting frees room. | A deletion for every expired key. That would force markers that have merely gone stale off their authors' phones. |
+| And of a briefer marker that has since expired? | A clearing under a second key, `tak-replaced/UID`, which lasts as long as the replaced marker would have. | A longer expiry for the brief marker, whose readers could then not tell when it ends. |
 
-**What it does not cover.** A briefer marker that replaces a lasting one is remembered as a deletion only in memory. A second key for each such marker would carry that across restarts, at two puts for one and twice the clearings.
-A change is dated when the server reads it, since clients' clocks cannot be trusted. So one that waits in the network, or at a server that is itself paused, counts from later.
+**What it does not cover.** A change is dated when the server reads it, since clients' clocks cannot be trusted. So one that waits in the network, or at a server that is itself paused, counts from later.
 
 **A wrong guess.** A window for positions that halved only at refusals let a gateway on 128 kbit/s fill the group's own window, and its positions came up to 7.5 s late. It now also shrinks while outcomes are late, and grows only while it holds positions back.

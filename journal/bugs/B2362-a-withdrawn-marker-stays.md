@@ -4,7 +4,7 @@
 
 **Cause.** The picture forgot a uid when its latest event expired, and prolonged only the first deletion, in memory.
 
-**Fix.** Each uid remembers until when any of its versions may be on a client's map, and gives a deletion until then. A deletion is stored for that long, so new connections are given more of them. A briefer replacement is still remembered only in memory.
+**Fix.** Each uid remembers until when any of its versions may be on a client's map, and gives a deletion until then. A deletion is stored for that long, so new connections are given more of them. A briefer replacement costs a second put, which says the same.
 
 **Test.** `MirrorTest`.
 

@@ -15,6 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -86,6 +87,9 @@ public abstract sealed class Doorway {
     /** Overflow closes the oldest, so that strangers who say nothing keep nobody out. */
     private static final int MAX_HANDSHAKES = TakServer.MAX_CLIENTS;
 
+    /** When all dial at once, as after a restart, each handshake ends only with the last. */
+    private static final int HANDSHAKE_S = 60;
+
     private final Tls tls;
     private final Invitations invitations;
     private final SequencedSet<Channel> handshakes = new LinkedHashSet<>();
@@ -99,6 +103,7 @@ public abstract sealed class Doorway {
     @Override
     void consider(Channel channel, SocketChannel socket, Runnable enter, Consumer<String> refuse) {
       SslHandler handler = tls.handler(channel);
+      handler.setHandshakeTimeout(HANDSHAKE_S, TimeUnit.SECONDS);
       Muffler muffler = new Muffler();
       channel.pipeline().addLast(handler, muffler);
       handshakes.add(channel);

@@ -2,7 +2,7 @@ package harrow.tak;
 
 import harrow.client.KeptEvent;
 import harrow.client.Put;
-import harrow.client.Stamp;
+import harrow.client.Stored;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -15,8 +15,11 @@ interface Group {
    * What a key is to hold.
    *
    * @param text an event, or nothing for a clearing
+   * @param mayQueue whether its live message may wait for the network, or is then left to the
+   *     exchange
    */
-  record Change(String key, String text, Cot.Kind kind, Duration left, Put.Date date) {}
+  record Change(
+      String key, String text, Cot.Kind kind, Duration left, Put.Date date, boolean mayQueue) {}
 
   /** The name of the node's device. */
   String device();
@@ -27,7 +30,7 @@ interface Group {
    */
   CompletableFuture<Boolean> send(Xml position, Duration hold);
 
-  CompletableFuture<Stamp> put(Change change);
+  CompletableFuture<Stored> put(Change change);
 
   /** The same text is kept only once, however often it is given. */
   CompletableFuture<?> keep(Xml line, Duration left);

@@ -22,6 +22,12 @@ import org.jspecify.annotations.Nullable;
 final class Mirror {
   static final String KEY_PREFIX = "tak/";
 
+  /**
+   * A clearing under this expires when the marker would have, had no briefer one replaced it. So a
+   * server that has been restarted still knows that a client may show the earlier one.
+   */
+  static final String RISK_PREFIX = "tak-replaced/";
+
   private static final Set<Kind> KINDS = Set.of(Kind.MARKER, Kind.ALERT, Kind.DELETION);
 
   /** It is as good as for ever, and no sum overflows. */
@@ -86,6 +92,7 @@ final class Mirror {
   /** The store bounds them. */
   private final Map<String, Held> byUid = new HashMap<>();
 
+  private final Map<String, Long> risksUntilMs = new HashMap<>();
   private final Picture picture;
   private final LongSupplier nowMs;
   private long snapshot;
@@ -96,10 +103,25 @@ final class Mirror {
     this.nowMs = nowMs;
   }
 
-  static Optional<String> uidOf(String key) {
-    return key.startsWith(KEY_PREFIX) && key.length() > KEY_PREFIX.length()
-        ? Optional.of(key.substring(KEY_PREFIX.length()))
+  static Optional<String> uidOf(String key, String prefix) {
+    return key.startsWith(prefix) && key.length() > prefix.length()
+        ? Optional.of(key.substring(prefix.length()))
         : Optional.empty();
+  }
+
+  /** Takes a value under {@link #RISK_PREFIX}. */
+  void takeRisk(String uid, Duration left, boolean isOwn) {
+    if (!risksUntilMs.containsKey(uid)) {
+      room.add(bytesOf(uid, RISK_PREFIX.length()), isOwn);
+    }
+    risksUntilMs.merge(uid, nowMs.getAsLong() + left.toMillis(), Math::max);
+    picture.noteRisk(uid, left);
+  }
+
+  /** For how long the store says that a client may show a version that has been replaced. */
+  Duration storedRiskOf(String uid) {
+    long now = nowMs.getAsLong();
+    return Duration.ofMillis(Math.max(0, risksUntilMs.getOrDefault(uid, now) - now));
   }
 
   @Nullable Held get(String uid) {

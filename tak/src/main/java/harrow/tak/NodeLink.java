@@ -11,7 +11,6 @@ import harrow.client.Payload;
 import harrow.client.Priority;
 import harrow.client.Put;
 import harrow.client.Send;
-import harrow.client.Stamp;
 import harrow.client.Stored;
 import harrow.client.Subscription;
 import harrow.crypto.Hash;
@@ -177,7 +176,7 @@ final class NodeLink implements Group, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<Stamp> put(Change change) {
+  public CompletableFuture<Stored> put(Change change) {
     CompletableFuture<Stored> stored = put(change, change.text());
     if (change.kind() == Cot.Kind.DELETION && !change.text().isEmpty()) {
       // Other programs may have filled the store, which then still takes a clearing.
@@ -185,7 +184,7 @@ final class NodeLink implements Group, AutoCloseable {
           stored.exceptionallyCompose(failure ->
               isPassing(failure) ? CompletableFuture.failedFuture(failure) : put(change, ""));
     }
-    return onLoop(stored.thenApply(Stored::stamp));
+    return onLoop(stored.thenApply(each -> new Stored(each.stamp(), onLoop(each.outcome()))));
   }
 
   private CompletableFuture<Stored> put(Change change, String text) {
@@ -194,6 +193,7 @@ final class NodeLink implements Group, AutoCloseable {
             .expiringAfter(change.left())
             .dated(change.date().atMs() + CLOCK_ERROR_MS, change.date().after())
             .withPriority(change.kind() == Cot.Kind.ALERT ? Priority.URGENT : Priority.NORMAL);
+    put = change.mayQueue() ? put : put.holdingFor(Duration.ZERO).withPriority(Priority.BULK);
     return client().store().put(text.isEmpty() ? put.clearing() : put);
   }
 

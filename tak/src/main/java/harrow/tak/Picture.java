@@ -136,6 +136,15 @@ final class Picture {
     }
   }
 
+  /** Learns for how long a client may show a version of that marker which has been replaced. */
+  void noteRisk(String uid, Duration risk) {
+    if (markers.get(uid) instanceof Entry entry) {
+      entry.riskUntilMs = Math.max(entry.riskUntilMs, nowMs.getAsLong() + risk.toMillis());
+    } else {
+      withdraw(uid, Source.ELSEWHERE, risk);
+    }
+  }
+
   /** Whether that marker is on the map. */
   boolean has(String uid) {
     return markers.get(uid) instanceof Entry entry

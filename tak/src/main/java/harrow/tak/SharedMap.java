@@ -4,6 +4,7 @@ import harrow.client.Event;
 import harrow.client.Put;
 import harrow.client.Stamp;
 import harrow.client.StoreEvent;
+import harrow.client.Stored;
 import harrow.client.Value;
 import harrow.tak.Cot.Kind;
 import java.time.Duration;
@@ -21,11 +22,21 @@ import org.jspecify.annotations.Nullable;
  * with the time of its reading, and the {@link Mirror} shows whichever wins.
  */
 final class SharedMap implements Outbox.Saver {
+  /**
+   * For the live messages of markers that the node may hold, as {@link Shares}. Chat waits behind
+   * them, so on a thin link the rest of a feed's go by the exchange.
+   */
+  private static final long QUEUED_BYTES = 64 << 10;
+
+  /** Times left differ by rounding and delays, for which no second key is worth putting. */
+  private static final Duration RISK_SLACK = Duration.ofSeconds(10);
+
   final Picture picture;
   final Outbox outbox;
   final Chat chat;
   private final Positions positions;
   private final Mirror mirror;
+  private final Shares queued = new Shares();
   private final Group group;
   private final Duration keep;
   private final LongSupplier nowMs;
@@ -103,21 +114,45 @@ final class SharedMap implements Outbox.Saver {
                 List.of(
                     picture.riskOf(event.uid()), item.isStale ? Duration.ZERO : event.lifetime()))
             : left;
+    CompletableFuture<?> saved = put(item, text, life, dateOf(item, lane));
+    Duration risk = picture.riskOf(event.uid());
+    if (Collections.max(List.of(life, mirror.storedRiskOf(event.uid())))
+            .plus(RISK_SLACK)
+            .compareTo(risk)
+        < 0) {
+      // If the node goes away, both fail and both are tried again.
+      var _ =
+          group.put(
+              new Group.Change(
+                  Mirror.RISK_PREFIX + event.uid(), "", Kind.MARKER, risk, item.date, true));
+    }
+    return saved;
+  }
+
+  /** Without a text it is a clearing. */
+  private CompletableFuture<?> put(Pending item, @Nullable Cot text, Duration life, Put.Date date) {
+    String uid = item.event.uid();
     int bytes = text == null ? 0 : text.xml().size();
-    long growth = Math.max(0, mirror.growthBy(event.uid(), bytes));
+    long growth = Math.max(0, mirror.growthBy(uid, bytes));
     mirror.room.add(growth, true);
-    return group
-        .put(
+    long share = item.event.kind() == Kind.ALERT ? 0 : bytes;
+    boolean mayQueue = share == 0 || queued.take(item.source, share, QUEUED_BYTES);
+    String payload = text == null ? "" : text.xml().toString();
+    CompletableFuture<Stored> stored =
+        group.put(
             new Group.Change(
-                Mirror.KEY_PREFIX + event.uid(),
-                text == null ? "" : text.xml().toString(),
-                event.kind(),
-                life,
-                dateOf(item, lane)))
+                Mirror.KEY_PREFIX + uid, payload, item.event.kind(), life, date, mayQueue));
+    if (mayQueue) {
+      var _ =
+          stored
+              .thenCompose(Stored::outcome)
+              .whenComplete((_, _) -> queued.add(item.source, -share));
+    }
+    return stored
         .whenComplete((_, _) -> mirror.room.add(-growth, true))
-        .thenAccept(stamp ->
+        .thenAccept(answer ->
             mirror.take(
-                event.uid(), new Mirror.Version(stamp, true, text, bytes, life), item.source));
+                uid, new Mirror.Version(answer.stamp(), true, text, bytes, life), item.source));
   }
 
   /**
@@ -163,7 +198,7 @@ final class SharedMap implements Outbox.Saver {
       case StoreEvent.Changed(Value value) -> on(value);
       case StoreEvent.Live(Event.Message _, Value value) -> on(value);
       case StoreEvent.Dropped(String _, String key, Stamp stamp) ->
-          Mirror.uidOf(key).ifPresent(uid -> mirror.drop(uid, stamp));
+          Mirror.uidOf(key, Mirror.KEY_PREFIX).ifPresent(uid -> mirror.drop(uid, stamp));
       case StoreEvent.Failed(String _, String reason) -> {
         hasFailed = true;
         outbox.setOpen(true);
@@ -191,7 +226,13 @@ final class SharedMap implements Outbox.Saver {
   }
 
   private void on(Value value) {
-    Mirror.uidOf(value.key())
+    Mirror.uidOf(value.key(), Mirror.RISK_PREFIX)
+        .ifPresent(uid ->
+            mirror.takeRisk(
+                uid,
+                value.expiresIn().orElse(Duration.ZERO),
+                value.author().equals(group.device())));
+    Mirror.uidOf(value.key(), Mirror.KEY_PREFIX)
         .ifPresent(uid -> {
           Mirror.Version version = Mirror.Version.of(uid, value, group.device());
           mirror.take(

@@ -23,7 +23,8 @@ final class Shares {
   /** A negative amount gives back. */
   void add(Source source, long amount) {
     total += amount;
-    held.merge(source, amount, (had, more) -> had + more == 0 ? null : had + more);
+    held.merge(source, amount, Long::sum);
+    held.remove(source, 0L);
   }
 
   long of(Source source) {

@@ -17,6 +17,7 @@ import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import java.util.zip.ZipFile;
 import org.junit.jupiter.api.BeforeEach;
@@ -71,8 +72,11 @@ class DoorwayTest {
 
   @Test
   void asManyMayDialAtOnceAsTheServerTakes() {
-    assertThat(Stream.generate(this::arrive).limit(2048).toList())
-        .allMatch(EmbeddedChannel::isOpen);
+    for (EmbeddedChannel each : Stream.generate(this::arrive).limit(2048).toList()) {
+      each.advanceTimeBy(30, TimeUnit.SECONDS);
+      each.runPendingTasks();
+      assertThat(each.isOpen()).isTrue();
+    }
   }
 
   private EmbeddedChannel arrive() {

@@ -3,6 +3,7 @@ package harrow.tak;
 import static harrow.tak.Events.xml;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harrow.client.Outcome;
 import harrow.tak.CotParser.Malformed;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -63,15 +64,31 @@ class FeedTest extends PlayedGroup {
   }
 
   @Test
+  void aFeedsLiveMessagesDoNotQueueAheadOfOthers() throws Malformed {
+    String filling = "x".repeat(20_000);
+    ana.send(marker(1, filling));
+    asked.getFirst().save(1);
+    ana.send(marker(2, filling));
+    bo.send(OPEN);
+    asked.getFirst().live.complete(new Outcome.Unknown());
+    ana.send(marker(3, filling));
+
+    assertThat(asked).map(each -> each.change.mayQueue()).containsExactly(true, false, true, true);
+  }
+
+  @Test
   void aClientWaitsForOneBatchOfAFeedsSyncsAndTheServersThreadForNone() throws Malformed {
     Queue<Runnable> waiting = new ArrayDeque<>();
     syncs = waiting::add;
     for (int i = 0; i < 200; i++) {
       ana.send(marker(i, ""));
     }
+    pass(1000);
     bo.send(CHAT);
-    pass(10_000);
-    assertThat(ana.notices).isEqualTo(bo.notices).isEmpty();
+    pass(9000);
+    assertThat(ana.notices).isEmpty();
+    waiting.remove().run();
+    pass(1000);
 
     waiting.remove().run();
     waiting.remove().run();

@@ -4,10 +4,13 @@ import static harrow.tak.Events.parse;
 import static harrow.tak.Events.xml;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harrow.client.Payload;
 import harrow.client.StoreEvent;
+import harrow.client.Value;
 import harrow.tak.CotParser.Malformed;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** Every client ends with the map that the store has. */
@@ -53,6 +56,33 @@ class MirrorTest extends PlayedGroup {
     assertThatItDeletes(new Phone().news());
     pass(3_600_000);
     assertThat(new Phone().news()).isEmpty();
+  }
+
+  @Test
+  void theStoreRemembersThatForAServerThatIsRestarted() throws Exception {
+    told(value(1, OPEN, false, 3600));
+    ana.send(CLOSED);
+    asked.remove().save(2);
+    Change risk = asked.remove().change;
+    assertThat(risk.left()).hasSeconds(3600);
+    Value stored =
+        new Value(
+            "ops",
+            risk.key(),
+            stamp(3),
+            "hq",
+            true,
+            new Payload.Text(""),
+            Optional.of(risk.left()));
+    told(stored);
+    ana.send(OPEN);
+    asked.remove().save(4);
+    assertThat(asked).as("once is enough").isEmpty();
+
+    killAndStart(stored, value(4, OPEN, false, 60));
+    assertThat(ana.news()).containsExactly(OPEN);
+    killAndStart(value(4, "", true, 0), stored);
+    assertThatItDeletes(ana.news());
   }
 
   @Test

@@ -7,10 +7,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import harrow.client.Event;
 import harrow.client.KeptEvent;
 import harrow.client.Member;
+import harrow.client.Outcome;
 import harrow.client.Payload;
 import harrow.client.Put;
 import harrow.client.Stamp;
 import harrow.client.StoreEvent;
+import harrow.client.Stored;
 import harrow.client.Value;
 import harrow.tak.CotParser.Malformed;
 import io.netty.buffer.ByteBuf;
@@ -41,15 +43,16 @@ abstract class PlayedGroup implements Group {
   static final String PING = xml("p", "t-x-c-t", "m-g", "");
 
   /** A request that the node has yet to answer. */
-  static final class Asked extends CompletableFuture<Stamp> {
+  static final class Asked extends CompletableFuture<Stored> {
     final Change change;
+    final CompletableFuture<Outcome> live = new CompletableFuture<>();
 
     Asked(Change change) {
       this.change = change;
     }
 
     void save(int stamp) {
-      complete(stamp(stamp));
+      complete(new Stored(stamp(stamp), live));
     }
 
     void fail(String reason) {
@@ -216,7 +219,7 @@ abstract class PlayedGroup implements Group {
   }
 
   @Override
-  public CompletableFuture<Stamp> put(Change change) {
+  public CompletableFuture<Stored> put(Change change) {
     asked.add(new Asked(change));
     return asked.getLast();
   }
@@ -224,7 +227,8 @@ abstract class PlayedGroup implements Group {
   @Override
   public CompletableFuture<?> keep(Xml line, Duration left) {
     return put(
-        new Change("", line.toString(), Cot.Kind.CHAT, left, new Put.Date(0, Optional.empty())));
+        new Change(
+            "", line.toString(), Cot.Kind.CHAT, left, new Put.Date(0, Optional.empty()), true));
   }
 
   @Override

@@ -98,7 +98,9 @@ class SharedMapTest extends PlayedGroup {
   void aChangeThatWentStaleWhileItWaitedStillRemovesWhatItReplaced() throws Malformed {
     told(value(1, OPEN, false, 3600));
     ana.send(CLOSED);
-    asked.remove().fail("the node is not running");
+    while (asked.poll() instanceof Asked put) {
+      put.fail("the node is not running");
+    }
     pass(60_000);
 
     assertThat(asked.getFirst().change.text()).isEmpty();
