@@ -1,7 +1,6 @@
 package harrow.store;
 
 import static harrow.protocol.station.Agenda.MS;
-import static harrow.protocol.station.Agenda.NEVER;
 
 import harrow.crypto.Identity;
 import harrow.crypto.Revocation;
@@ -10,11 +9,13 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 public final class Replicas {
   /** So many groups that are due share a transaction, and so its syncs. */
   private static final int GROUPS_IN_TRANSACTION = 64;
+
+  /** Of the groups that nobody uses, so many stay in memory, at up to 20 kB each. */
+  private static final int MAX_UNUSED = 512;
 
   /** A group that cannot even tell its neighbours of a failure tries again after this. */
   private static final long RETRY_US = 100 * MS;
@@ -102,6 +106,9 @@ public final class Replicas {
   private final List<Runnable> unsaid = new ArrayList<>();
   private final Caches caches = new Caches();
   private final FeedPager pager;
+  private final Dormant dormant = new Dormant();
+  private Predicate<String> isInUse = _ -> true;
+  private int loads;
   private long lastSerial;
   private long replacements;
   private long waitedUs;
@@ -139,21 +146,66 @@ public final class Replicas {
     return byGroup.get(group) instanceof Replica replica ? replica.asksTo(device) : 0;
   }
 
-  /** The groups for which anything was ever stored, each with the ids of its {@link Claims}. */
+  /**
+   * Lets all other groups leave memory, where they lose only what a restart would. The test is made
+   * on the store's thread.
+   */
+  public void keepInMemory(Predicate<String> used) {
+    isInUse = used;
+  }
+
+  /**
+   * The groups for which anything was ever stored, each with the ids of its {@link Claims}. From
+   * now on each is tended, a few at a time.
+   */
   public Map<String, List<Long>> claimsByGroup() {
     Map<String, List<Long>> claims = new LinkedHashMap<>();
-    context.storage.groups().forEach(group -> claims.put(group, of(group).claims().ids()));
+    for (String group : context.storage.groups()) {
+      claims.put(group, context.storage.of(group).notes(NoteKinds.CLAIM));
+      if (!byGroup.containsKey(group)) {
+        dormant.add(group, Long.MIN_VALUE);
+      }
+    }
     return claims;
   }
 
   /** It is for use within the present transaction. */
   public Replica of(String group) {
-    Replica replica = byGroup.computeIfAbsent(group, _ -> new Replica(context.in(group), group));
+    Replica replica = byGroup.computeIfAbsent(group, this::load);
     touched.add(replica);
     caches.onJob(byGroup.values());
     pager.onUse(replica);
     dueUs.put(group, Long.MIN_VALUE);
     return replica;
+  }
+
+  private Replica load(String group) {
+    loads++;
+    dormant.remove(group);
+    return new Replica(context.in(group), group);
+  }
+
+  private void unload(String group, Replica replica) {
+    byGroup.remove(group);
+    dueUs.remove(group);
+    context.turns.forget(group);
+    pager.forget(replica);
+  }
+
+  /** One that is failing stays, since it must yet say that it has recovered. */
+  private void unloadUnused() {
+    if (loads < GROUPS_IN_TRANSACTION) {
+      return;
+    }
+    loads = 0;
+    List<String> unused =
+        byGroup.keySet().stream()
+            .filter(group -> !isInUse.test(group) && !isFailing(group))
+            .toList();
+    for (String group : unused.subList(0, Math.max(0, unused.size() - MAX_UNUSED))) {
+      dormant.add(group, dueUs.getOrDefault(group, Long.MIN_VALUE));
+      unload(group, Objects.requireNonNull(byGroup.get(group)));
+    }
   }
 
   /** The node has left the group. Returns whether it still tends records there that will expire. */
@@ -162,10 +214,7 @@ public final class Replicas {
     replica.beginMembership(0);
     boolean tended = replica.awaitsExpiry();
     if (!tended) {
-      byGroup.remove(group);
-      dueUs.remove(group);
-      context.turns.forget(group);
-      pager.forget(replica);
+      unload(group, replica);
     }
     return tended;
   }
@@ -184,6 +233,7 @@ public final class Replicas {
   public void revoke(Map<String, Integer> generations) {
     context.authors.revoke(generations);
     byGroup.keySet().forEach(group -> of(group).onRevocation());
+    dormant.wakeAll();
   }
 
   /**
@@ -237,6 +287,7 @@ public final class Replicas {
       replacements = latest;
       byGroup.values().forEach(Replica::onReplaced);
       dueUs.replaceAll((_, _) -> Long.MIN_VALUE);
+      dormant.wakeAll();
     }
   }
 
@@ -251,6 +302,7 @@ public final class Replicas {
         due.add(group);
       }
     });
+    due.addAll(dormant.takeDue(nowUs, GROUPS_IN_TRANSACTION));
     List<String> failing = due.stream().filter(this::isFailing).toList();
     failing.forEach(due::remove);
     while (!due.isEmpty()) {
@@ -258,9 +310,10 @@ public final class Replicas {
     }
     // Each has a transaction of its own, so that damage to one group's records stops no other.
     failing.forEach(group -> advanceSome(new LinkedHashSet<>(List.of(group)), nowUs));
-    return context.turns.isAnyDue()
+    unloadUnused();
+    return context.turns.isAnyDue() || dormant.dueUs() <= nowUs
         ? nowUs
-        : dueUs.values().stream().mapToLong(Long::longValue).min().orElse(NEVER);
+        : dueUs.values().stream().mapToLong(Long::longValue).reduce(dormant.dueUs(), Math::min);
   }
 
   private boolean isFailing(String group) {
