@@ -2,6 +2,7 @@ package harrow.web.people;
 
 import java.text.Normalizer;
 import java.util.List;
+import java.util.Locale;
 
 /**
  * Somebody who uses the page.
@@ -18,6 +19,11 @@ public record Person(String name, List<String> groups) {
 
   public boolean isOperator() {
     return name.isEmpty();
+  }
+
+  /** A name in other capitals is the same person. */
+  public String identity() {
+    return name.toUpperCase(Locale.ROOT);
   }
 
   public boolean mayUse(String group) {

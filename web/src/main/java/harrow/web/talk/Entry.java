@@ -40,6 +40,7 @@ final class Entry implements Item {
     Speech speech = Speech.of(message.payload());
     Entry line = line(message.group(), key, message.from(), message.proved(), speech);
     line.fields.put("kept", true).put("at", message.received().toEpochMilli());
+    line.fields.put("expiresAt", System.currentTimeMillis() + message.expiresIn().toMillis());
     if (message.freshFor().isZero()) {
       line.fields.put("mayHaveExpired", true);
     }

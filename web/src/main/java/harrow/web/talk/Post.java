@@ -27,7 +27,7 @@ final class Post implements Item {
 
   @Override
   public boolean isFor(Person person) {
-    return person.name().equals(author.name()) && person.mayUse(group);
+    return person.identity().equals(author.identity()) && person.mayUse(group);
   }
 
   @Override

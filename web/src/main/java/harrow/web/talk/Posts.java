@@ -27,7 +27,7 @@ final class Posts {
   }
 
   boolean has(Person author, Typed typed) {
-    return taken.containsKey(new Name(author.name(), typed.id()));
+    return taken.containsKey(new Name(author.identity(), typed.id()));
   }
 
   /** Notes a line that it does not have. Returns it if it is sure never to have been sent. */
@@ -38,7 +38,7 @@ final class Posts {
       post.fate = Fate.FORGOTTEN;
     }
     feed.publish(post);
-    taken.put(new Name(author.name(), typed.id()), new Taken(post, feed.revision()));
+    taken.put(new Name(author.identity(), typed.id()), new Taken(post, feed.revision()));
     if (taken.size() > MOST_REMEMBERED) {
       Taken oldest = taken.pollFirstEntry().getValue();
       forgottenRevision = oldest.revision();
@@ -48,7 +48,7 @@ final class Posts {
   }
 
   void changed(Post post) {
-    if (taken.get(new Name(post.author.name(), post.id)) instanceof Taken held
+    if (taken.get(new Name(post.author.identity(), post.id)) instanceof Taken held
         && held.post().equals(post)) {
       feed.publish(post);
     }

@@ -5,24 +5,39 @@ import { forget, recall, save } from "./saved.js";
 /** The server beats every 2 s. */
 const SILENCE_MS = 6000;
 const RETRY_MS = 1000;
-const REQUEST_MS = 30_000;
+export const REQUEST_MS = 30_000;
 
 /** A browser has six connections to a server for all of its tabs, and lines must always find one. */
 const SLOTS = { feed: 2, file: 2, photo: 1 };
 /** A tab that has no slot for the feed asks for its news this often. */
 const POLL_MS = 500;
 
-const token = takeToken();
+let token = takeToken();
 let contact = new AbortController();
 
-/** An invitation's token comes after the #, and must not stay in the address bar. */
+/**
+ * An invitation's token comes after the #, and must not stay in the address bar. It replaces the
+ * phone's own only once the server has accepted it.
+ */
 function takeToken() {
   const given = new URLSearchParams(location.hash.slice(1)).get("t");
-  if (given && save("token", given)) history.replaceState(null, "", location.pathname);
+  if (given && save("offered", given)) history.replaceState(null, "", location.pathname);
   // Whoever opens an invitation starts afresh, since it may be to other groups.
-  if (given && recall("token") === given) forget("group", "tab");
+  if (given && recall("offered") === given) forget("group", "tab");
   addEventListener("hashchange", () => location.reload());
-  return given ?? recall("token");
+  return given ?? (recall("offered") || recall("token"));
+}
+
+/**
+ * Takes the server's word on the token. Returns whether there is now another to try.
+ * @param {boolean} isAccepted
+ */
+function settleToken(isAccepted) {
+  if (recall("offered") === token && (!isAccepted || save("token", token))) forget("offered");
+  const own = recall("token");
+  if (isAccepted || !own || own === token) return false;
+  token = own;
+  return true;
 }
 
 /**
@@ -42,15 +57,60 @@ export function ask(verb, body, signal = AbortSignal.timeout(REQUEST_MS)) {
   });
 }
 
+/**
+ * Asks what may take minutes to send, and is safe to ask twice. A browser cannot tell a slow
+ * connection from a dead one, so a second try runs beside the first, and is renewed ever more rarely.
+ * @param {string} verb
+ * @param {object} body
+ * @returns {Promise<Response>}
+ */
+export function askAtLength(verb, body) {
+  return new Promise((resolve, reject) => {
+    const first = whileInTouch();
+    /** @type {AbortController | undefined} */
+    let second;
+    /** @type {ReturnType<typeof setTimeout>} */
+    let timer;
+    let isOver = false;
+    /** @param {AbortController} [winner] */
+    const end = (winner) => {
+      isOver = true;
+      clearTimeout(timer);
+      for (const each of [first, second]) if (each !== winner) each?.abort();
+    };
+    /** @param {AbortController} request */
+    const run = (request) =>
+      ask(verb, body, request.signal).then((response) => {
+        end(request);
+        resolve(response);
+      });
+    /** @param {number} waitMs */
+    const hedge = (waitMs) => {
+      timer = setTimeout(() => {
+        second?.abort();
+        second = whileInTouch();
+        hedge(2 * waitMs);
+        run(second).catch((problem) => console.debug("a second try ended", problem));
+      }, waitMs);
+    };
+    hedge(REQUEST_MS);
+    run(first).catch((problem) => {
+      // If the second try has won, its answer is still being read.
+      if (!isOver) end();
+      reject(problem);
+    });
+  });
+}
+
 /** For a request that may be slow: when the usual time is up, it ends only if the feed was lost. */
-export function whileInTouch() {
+function whileInTouch() {
   const { signal } = contact;
   const request = new AbortController();
   setTimeout(() => {
     if (signal.aborted) request.abort();
     else signal.addEventListener("abort", () => request.abort());
   }, REQUEST_MS);
-  return request.signal;
+  return request;
 }
 
 /**
@@ -115,8 +175,9 @@ export async function follow(model) {
  */
 async function readFeed(model, stay, signal, onHeard) {
   const response = await ask("feed", { run: model.run, after: model.rev }, signal);
-  if (response.status === 401) return "denied";
+  if (response.status === 401) return settleToken(false) ? "lost" : "denied";
   if (!response.ok || !response.body) return "lost";
+  settleToken(true);
   for await (const line of lines(response.body, onHeard)) {
     const item = JSON.parse(line);
     // One that goes on from where the last was current changes nothing.

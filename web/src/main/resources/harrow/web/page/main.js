@@ -62,6 +62,7 @@ function setUpTheme() {
 }
 
 model.onChange = (item) => {
+  if (model.link === "denied") outbox.onDenied();
   if (item?.type === "hello") outbox.reconnected();
   if (item?.type === "post") outbox.learn(item);
   if (item?.type === "live") {

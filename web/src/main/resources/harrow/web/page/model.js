@@ -1,5 +1,6 @@
 // All that the feed has said. It knows nothing of how that is shown.
 /** @import {Entry, Health, Hello, Item, Line, LinkState, Presence} from "./types.js" */
+import { namesStartingWith } from "./saved.js";
 import { Unread } from "./unread.js";
 
 /** As many as the server holds. Overflow forgets the oldest. */
@@ -85,6 +86,23 @@ function topic({ device, subject }) {
   return `${device} ${subject}`;
 }
 
+/**
+ * Invitations take a name in any capitals for one person.
+ * @param {string} one
+ * @param {string} other
+ */
+function isSamePerson(one, other) {
+  return one.toUpperCase() === other.toUpperCase();
+}
+
+/** @param {Hello} hello */
+function savedSpelling({ node, person }) {
+  return ["out", "draft", "joined", "read"]
+    .flatMap((kind) => namesStartingWith(`${kind}/${node}/`))
+    .map((name) => name.split("/")[2] ?? "")
+    .find((saved) => isSamePerson(saved, person));
+}
+
 export class Model {
   /** @type {Map<string, Room>} */
   rooms = new Map();
@@ -99,6 +117,10 @@ export class Model {
   currentAt = 0;
   /** @type {(item?: Item) => void} */
   onChange = () => {};
+  /** The person's name, with the capitals under which the phone holds their words. */
+  #spelling = "";
+  /** @type {Set<Line>} Those that an earlier run of the server last showed as still owed. */
+  #untold = new Set();
 
   get run() {
     return this.hello?.run ?? "";
@@ -106,7 +128,7 @@ export class Model {
 
   /** Another node or person at this address must not use what the phone has saved for this one. */
   get owner() {
-    return `${this.hello?.node}/${this.hello?.person}`;
+    return `${this.hello?.node}/${this.#spelling}`;
   }
 
   /** Whether what the node last said is still true, as far as anyone here can know. */
@@ -132,7 +154,7 @@ export class Model {
     return (
       entry.type === "line" &&
       entry.device === this.hello?.node &&
-      entry.person === this.hello.person &&
+      isSamePerson(entry.person, this.hello.person) &&
       (entry.proved || !!entry.fate)
     );
   }
@@ -147,6 +169,7 @@ export class Model {
       case "live":
         this.link = "live";
         this.currentAt = item.at;
+        this.#expireUntold();
         break;
       case "node":
         this.health = item.health;
@@ -183,11 +206,30 @@ export class Model {
           if (entry.type === "line" && entry.fate?.result === "sending") {
             entry.fate = { result: "forgotten" };
           }
+          if (entry.type === "line" && entry.tally?.owed.count && !entry.tally.expired) {
+            this.#untold.add(entry);
+          }
         }
       }
     }
+    if (hello.node !== this.hello?.node || !isSamePerson(hello.person, this.hello.person)) {
+      this.#spelling = savedSpelling(hello) ?? hello.person;
+    }
     this.hello = hello;
     this.link = "behind";
+  }
+
+  /** A server says nothing of the lines that have expired before it started. */
+  #expireUntold() {
+    for (const line of this.#untold) {
+      const isShown = this.rooms.get(line.group)?.byKey.get(line.key) === line;
+      if (isShown && (line.expiresAt ?? Infinity) > this.currentAt) continue;
+      this.#untold.delete(line);
+      if (isShown && line.tally) {
+        line.tally = { ...line.tally, owed: { count: 0, names: [] }, expired: true };
+        line.version += " expired";
+      }
+    }
   }
 
   /** @param {Entry} entry */

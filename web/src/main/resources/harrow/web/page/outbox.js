@@ -5,7 +5,7 @@
 /** @import {Fate, Post, Tally, Tried, Typed} from "./types.js" */
 import { dropAttempt, logAttempt, loggedAttempts } from "./attempts.js";
 import { complain } from "./dom.js";
-import { ask, whileInTouch, withSlot } from "./link.js";
+import { ask, askAtLength, REQUEST_MS, withSlot } from "./link.js";
 import { forget, namesStartingWith, recall, save } from "./saved.js";
 
 /**
@@ -231,6 +231,19 @@ export class Outbox {
     }
   }
 
+  /** The invitation has ended, so no line on this phone may go unasked under a later one. */
+  onDenied() {
+    for (const name of namesStartingWith("out/")) {
+      /** @type {Typed} */
+      const line = JSON.parse(recall(name));
+      if (!line.line && !hasFailed(line.fate)) {
+        const result = line.tried || triesOf(line.id).length ? "forgotten" : "uninvited";
+        save(name, JSON.stringify({ ...line, fate: { result } }));
+      }
+    }
+    this.#reload();
+  }
+
   /** A restarted server says this of such a line itself, but only in a group that it is in. */
   #doubtStranded() {
     const { isCurrent, run } = this.#model;
@@ -295,18 +308,21 @@ export class Outbox {
       return true;
     }
     const waitedMin = Math.max(0, Math.floor((Date.now() - line.typedAt) / 60_000));
-    const response = await ask(
-      "say",
-      { id, group, text, photo, urgent, waitedMin, run: tried.run, since: tried.since },
-      photo ? whileInTouch() : undefined,
-    );
+    const beganAt = Date.now();
+    const said = { id, group, text, photo, urgent, waitedMin, run: tried.run, since: tried.since };
+    const response = await (photo ? askAtLength("say", said) : ask("say", said));
     const reason = (await response.text()).trim();
     if (response.ok) this.#handedIn.add(id);
-    if (response.status === 503 && isFirst) {
+    // A photo's second try may have been taken.
+    const wasNeverTaken = isFirst && Date.now() - beganAt < REQUEST_MS;
+    if ((response.status === 503 || response.status === 401) && wasNeverTaken) {
       // The server has not taken it, so its restart need not put the line in doubt.
       await dropAttempt(id);
       forget(note);
       this.#reload();
+      if (response.status === 401 && !triesOf(id).length) {
+        this.#save({ ...line, fate: { result: "uninvited" } });
+      }
     }
     if (response.status !== 400 && response.status !== 413) return response.ok;
     /** @type {Fate} An earlier run may have taken what this one refuses. */

@@ -117,7 +117,7 @@ function actions(line, outbox) {
       "p",
       "actions",
       !!(line.text || line.photo) && finalButton(again, () => outbox.sendAgain(line)),
-      finalButton("Let it go", discard),
+      finalButton(line.fate?.result === "uninvited" ? "Do not send" : "Let it go", discard),
     );
   }
   return !line.tried && el("p", "actions", finalButton("Do not send", discard));

@@ -11,7 +11,7 @@
  */
 
 /**
- * @typedef {{result: "sending"} | {result: "forgotten"}
+ * @typedef {{result: "sending"} | {result: "forgotten"} | {result: "uninvited"}
  *   | {result: "refused", reason: string}
  *   | {result: "unknown", sure: boolean}
  *   | Confirmed} Fate
@@ -40,6 +40,7 @@
  * @property {string} text
  * @property {boolean} [forged]
  * @property {boolean} [kept]
+ * @property {number} [expiresAt] Of a kept line, by the server's clock.
  * @property {boolean} [fromLog] Whether the node held it before the server joined its group.
  * @property {string} [subject] The key under which it replaces its device's earlier line.
  * @property {boolean} [mayHaveExpired] Its node cannot show that it has any time left.

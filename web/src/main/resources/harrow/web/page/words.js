@@ -159,6 +159,8 @@ function outcome(fate, model) {
         text: "Refused: nobody got it",
         detail: sentence(meaning(fate.reason)),
       };
+    case "uninvited":
+      return { tone: "bad", text: "Not sent", detail: "This phone had no invitation." };
     case "forgotten":
       return {
         tone: "bad",
@@ -221,6 +223,7 @@ function confirmed({ result, reached, missing, sure }, node) {
 export function unsent(line, model, outbox) {
   const failure = outbox.photoFailure(line);
   if (failure) return { tone: "bad", text: "Not sent", detail: failure };
+  if (line.fate?.result === "uninvited") return outcome(line.fate, model);
   if (!line.tried) return { tone: "warn", text: "Not sent yet", detail: wait(line, model) };
   const twin = outbox.twinOf(line);
   const fate = line.fate ?? { result: "sending" };
