@@ -492,7 +492,7 @@ final class AuthorOrder {
     Post post = held.post();
     boolean isOutOfReach = !hasAuthorsWord(wait, post.timeUs()) && !author.equals(self);
     if (wait.listing instanceof Listing listing
-        && listing.showsNoneBetween(toldUpToUs(author), post.timeUs())) {
+        && listing.showsNoneBetween(toldUpToUs(author), wait.chain.firstUs(post))) {
       gaps.excuse(held.feed(), post, freshUntilUs(held), listing);
     }
     gaps.beforeSkip(held.feed(), post, isOutOfReach);

@@ -96,10 +96,8 @@ final class KeptGaps {
       posts.onExpired(each, fates.expired());
       long endSeq = each.equals(feed) ? post.seq() - 1 : endBefore(each, post, freshUntilUs);
       if (each.replaced.canBeAny() && !each.gaps.raised.containsKey(DAMAGED)) {
-        Spans skipped = new Spans();
-        long firstSeq = each.had.downFrom(endSeq, 1).last() + 1;
-        skipped.add(Math.max(firstSeq, fates.firstSeq()), Math.min(endSeq, fates.lastSeq()));
-        posts.onReplaced(each, skipped);
+        long firstSeq = Math.max(each.gaps.passedSeq + 1, fates.firstSeq());
+        posts.onReplaced(each, lacking(each, firstSeq, Math.min(endSeq, fates.lastSeq())));
       }
     }
   }

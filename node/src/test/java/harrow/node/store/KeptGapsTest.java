@@ -129,12 +129,16 @@ class KeptGapsTest extends KeptCamp {
     assertThat(lacking(bo)).containsExactly("out_of_reach [ana]");
   }
 
-  @Test
-  void oneThatHadNoLiveCopyAndWasReplacedIsNone() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneThatHadNoLiveCopyAndWasReplacedIsNone(boolean isNextReplacedToo) {
     camp.link(ana, bo, cy);
     camp.settle();
     sendLive("first", true);
     sendLive("second", false);
+    if (isNextReplacedToo) {
+      sendLive("between", true);
+    }
     sendLive("third", true);
     camp.runFor(30 * SECOND);
     assertThat(List.of(told(bo), told(cy))).containsOnly(List.of("third"));
