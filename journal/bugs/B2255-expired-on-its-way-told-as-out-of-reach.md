@@ -6,8 +6,8 @@
 
 **Cause.** The author's listing said that it had nothing earlier, and not why. An expiry made no offer unless a reply had withheld the message.
 
-**Fix.** The listing names the last ranges that have expired (`Fates`). The expiry of a message that no other device is known to have makes an offer.
+**Fix.** The listing names the last ranges that have expired (`Fates`), and a reply those that it withholds because their time is over. The expiry of a message that no other device is known to have makes an offer.
 The first fix of B2246 raised its gap at once, and so made this commoner. Such a message now waits for the listing too.
 *Cost:* a few bytes in a listing, and up to one offer a second from an author whose messages expire before their receipts come.
 
-**Test.** `KeptGapsTest.oneThatHadNoLiveCopyAndHasExpiredIsNotOutOfReach`, and the one after it.
+**Test.** `KeptGapsTest.oneThatHadNoLiveCopyAndHasExpiredIsNotOutOfReach`, the one after it, and `aHolderThatWithholdsOneSaysAtOnceThatItHasExpired`.

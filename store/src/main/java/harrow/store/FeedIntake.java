@@ -142,8 +142,7 @@ final class FeedIntake {
     Posts posts = kept.posts();
     return current != null
             && posts.feeds.find(current) instanceof Feed feed
-            && posts.mayHold(feed)
-            && posts.timeOff.onExpired(feed, Spans.read(in))
+            && posts.onExpired(feed, Spans.read(in))
         ? Effect.GAIN
         : Effect.NONE;
   }

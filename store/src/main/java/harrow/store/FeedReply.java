@@ -43,6 +43,9 @@ final class FeedReply {
   private @Nullable HeldPost written;
   private int runBytes;
 
+  /** Those that were asked for, and are held only for this node's own readers. */
+  private Spans overdue = new Spans();
+
   FeedReply(Reply reply, Posts posts, String asker, Map<Digest, Spans> comingLive) {
     this.comingLive = comingLive;
     this.reply = reply;
@@ -109,11 +112,7 @@ final class FeedReply {
     }
     reply.part(state);
     if (entitled && !feed.gone.isEmpty()) {
-      for (Spans numbers : new ExpiryWord(feed, posts.rows).partsFor(theirs, lacking)) {
-        Writer gone = new Writer(8).u8(Reply.GONE);
-        numbers.write(gone);
-        reply.part(gone);
-      }
+      new ExpiryWord(feed, posts.rows).partsFor(theirs, lacking).forEach(this::tellGone);
     }
 
     feed.mayFollowLost |= feed.beganAlone && theirs == null && posts.mayLackOwn();
@@ -163,6 +162,16 @@ final class FeedReply {
       }
     } while (unproved() != null || (next < to && !reply.isFull()));
     flush(null);
+    if (!overdue.isEmpty()) {
+      tellGone(overdue.highest(Spans.MAX_SPANS));
+      overdue = new Spans();
+    }
+  }
+
+  private void tellGone(Spans numbers) {
+    Writer out = new Writer(8).u8(Reply.GONE);
+    numbers.write(out);
+    reply.part(out);
   }
 
   /**
@@ -182,7 +191,10 @@ final class FeedReply {
           if (wanted) {
             HeldPost held = HeldPost.of(feed, row);
             boolean isOver = held.leftUs(nowUs) == 0;
-            feed.withheldSeq = Math.max(feed.withheldSeq, isOver ? row.seq() : 0);
+            if (isOver && !feed.isFile()) {
+              feed.withheldSeq = Math.max(feed.withheldSeq, row.seq());
+              overdue.add(row.seq());
+            }
             flush(isOver ? null : held);
           } else {
             left[0] = row.seq();

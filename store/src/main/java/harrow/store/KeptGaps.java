@@ -93,7 +93,7 @@ final class KeptGaps {
       if (!(listing.fates().get(each.header.nonce()) instanceof Fates fates)) {
         continue;
       }
-      posts.onExpired(each, fates.expired());
+      var _ = posts.onExpired(each, fates.expired());
       long endSeq = each.equals(feed) ? post.seq() - 1 : endBefore(each, post, freshUntilUs);
       if (each.replaced.canBeAny() && !each.gaps.raised.containsKey(DAMAGED)) {
         long firstSeq = Math.max(each.gaps.passedSeq + 1, fates.firstSeq());

@@ -331,11 +331,15 @@ final class Posts {
     }
   }
 
-  /** Takes an author's word that those very messages have expired. */
-  void onExpired(Feed feed, Spans numbers) {
-    if (mayHold(feed) && timeOff.onExpired(feed, numbers)) {
+  /**
+   * Takes a member's word that those very messages have expired, and returns whether it is news.
+   */
+  boolean onExpired(Feed feed, Spans numbers) {
+    boolean isNews = mayHold(feed) && timeOff.onExpired(feed, numbers);
+    if (isNews) {
       var _ = noteExpired(feed, numbers.last());
     }
+    return isNews;
   }
 
   private boolean noteExpired(Feed feed, long seq) {

@@ -203,6 +203,16 @@ class KeptGapsTest extends KeptCamp {
     assertThat(List.of(lacking(bo), lacking(cy))).containsOnly(List.of("gap [ana]"));
   }
 
+  @Test
+  void aHolderThatWithholdsOneSaysAtOnceThatItHasExpired() {
+    var overdue = send(ana, "overdue", 4, "");
+    ana.tell(replica -> replica.kept().live().backdate(overdue.id("ana"), 5 * SECOND));
+    camp.link(ana, bo, cy);
+    camp.runFor(7 * SECOND);
+    assertThat(held(ana)).as("for its own readers").containsExactly("overdue");
+    assertThat(List.of(unread(bo), unread(cy))).containsOnly(List.of("gap [ana]"));
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {50, 8000})
   void manyThatHaveExpiredAmongLastingOnesAreNotOutOfReach(int pairs) {
