@@ -107,6 +107,10 @@ final class KeptWire {
     if (answer == null) {
       return Optional.of(new HarrowException(Session.GONE));
     }
+    if (Wire.text(answer, "event").equals("log_end") && answer.has("failure")) {
+      return Optional.of(
+          new HarrowException("some may be missing: " + Wire.text(answer, "failure")));
+    }
     return Set.of("error", "outcome").contains(Wire.text(answer, "event"))
         ? Optional.of(new HarrowException(Wire.text(answer, "reason")))
         : Optional.empty();

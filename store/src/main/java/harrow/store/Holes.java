@@ -54,6 +54,13 @@ final class Holes {
         && !skipped.contains(hole);
   }
 
+  /** Whether that row was fetched again, and so comes after others that it once came before. */
+  boolean hasMoved(PostStorage.Row row) {
+    return !byMessage.isEmpty()
+        && byMessage.get(new Message(row.feed(), row.seq())) instanceof Long hole
+        && row.arrival() > hole + 1;
+  }
+
   /** What a reader has skipped once it has gone on from one arrival to another. */
   Cursor.Skipped pass(Cursor.Skipped before, long from, long to) {
     NavigableSet<Long> passed = arrivals.subSet(from, false, Math.max(from, to), true);

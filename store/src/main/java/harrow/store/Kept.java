@@ -101,6 +101,7 @@ public final class Kept {
   private Loaded loaded() {
     if (loaded == null) {
       Posts posts = new Posts(context, records, reach, recollection, () -> belonging);
+      DoubtedRows.rewrite(posts);
       live.onLoaded(posts.feeds);
       loaded =
           new Loaded(

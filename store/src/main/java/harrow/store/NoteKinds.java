@@ -34,6 +34,9 @@ public final class NoteKinds {
   static final int SEEN = 62;
   static final int SEEN_END = 63;
 
+  /** A message whose row differed from an index. */
+  public static final int DOUBTED_ROW = 70;
+
   // What readers have had.
   static final int CONSUMER = 10;
   static final int ACKNOWLEDGED = 11;

@@ -262,7 +262,7 @@ public final class PostReader {
                 held.leftUs(posts.records.nowUs()),
                 held.freshUs(posts.records),
                 posts.keys.conflictsOf(feed, held.post()),
-                feed.unordered.contains(row.seq()),
+                feed.unordered.contains(row.seq()) || posts.arrivals.holes.hasMoved(row),
                 cursorAt == null ? null : cursorAt.apply(row.arrival())));
         roomBytes -= entries.getLast().weight();
       }

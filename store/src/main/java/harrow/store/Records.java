@@ -94,7 +94,7 @@ final class Records {
   }
 
   Slot slotOf(Held held) {
-    return keyOf(held).inLane(context.identity().authority(), Versions.laneOf(held));
+    return Slot.of(context.identity().authority(), group, held);
   }
 
   /** The record of that key with the highest stamp. */

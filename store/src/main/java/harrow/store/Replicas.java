@@ -172,6 +172,9 @@ public final class Replicas {
   /** It is for use within the present transaction. */
   public Replica of(String group) {
     Replica replica = byGroup.computeIfAbsent(group, this::load);
+    if (!replica.isFailing() && context.storage.damage() instanceof String reason) {
+      replica.onRollback(reason);
+    }
     touched.add(replica);
     caches.onJob(byGroup.values());
     pager.onUse(replica);

@@ -19,8 +19,14 @@ public record Slot(long position, long rest) {
     return new Slot(kind.range().from() + within, hash.getLong());
   }
 
+  public static Slot of(Authority authority, String group, Held held) {
+    SignedRecord record = held.record();
+    return of(authority, group, record.content().kind(), record.draft().key())
+        .inLane(authority, Versions.laneOf(held));
+  }
+
   /** The slot of the same key for that {@linkplain Versions#laneOf lane}. */
-  Slot inLane(Authority authority, String lane) {
+  private Slot inLane(Authority authority, String lane) {
     if (lane.isEmpty()) {
       return this;
     }

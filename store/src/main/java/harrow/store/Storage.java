@@ -1,6 +1,7 @@
 package harrow.store;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where records are kept, and the time by which they age. Any call may throw {@link
@@ -24,6 +25,11 @@ public interface Storage {
    */
   default long replacements() {
     return 0;
+  }
+
+  /** Why any answer may be short, or null. It then has no room, and commits no change. */
+  default @Nullable String damage() {
+    return null;
   }
 
   /** Whether the largest message would fit. */

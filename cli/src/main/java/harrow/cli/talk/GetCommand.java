@@ -103,7 +103,14 @@ public final class GetCommand implements Callable<Integer> {
     for (long grewNs = System.nanoTime(); ; ) {
       long beganNs = System.nanoTime();
       Search search = new Search(id);
-      NodeOption.await(client.keeping().log(group, search::onMessage, search::onGap));
+      try {
+        NodeOption.await(client.keeping().log(group, search::onMessage, search::onGap));
+      } catch (IOException failure) {
+        // A full disk can still be read.
+        if (search.found == null) {
+          throw failure;
+        }
+      }
       if (search.found instanceof KeptMessage message) {
         return message;
       }

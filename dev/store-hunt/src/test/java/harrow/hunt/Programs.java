@@ -126,7 +126,7 @@ final class Programs {
           note(new Fact.Gap(FOLLOWER, gap.authors(), gap.reason()));
           followed = gap.cursor();
         }
-        case KeptNotice.End(Cursor cursor, var _) -> {
+        case KeptNotice.End(Cursor cursor, var _, var _) -> {
           note(new Fact.Following());
           followed = cursor;
         }

@@ -103,7 +103,7 @@ abstract class Inquiry<T> extends PageFeed<T> {
       }
       next = page.next();
       if (page.last()) {
-        tell(new KeptNotice.End(null, gaps));
+        tell(new KeptNotice.End(null, gaps, desk.outputs.failureOf(group)));
         end();
       }
       return !page.last();

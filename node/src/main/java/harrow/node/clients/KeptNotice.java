@@ -27,10 +27,15 @@ public record KeptNotice(@Nullable String ref, News news) implements StoreNotice
 
   public record Told(PostReader.Entry entry) implements News {}
 
-  /** All up to the cursor has been told. A listing has no cursor, and says what it lacks. */
-  public record End(@Nullable Cursor cursor, List<PostReader.Gap> gaps) implements News {
+  /**
+   * All up to the cursor has been told. A listing has no cursor, and says what it lacks.
+   *
+   * @param failure why a listing may lack more than that
+   */
+  public record End(@Nullable Cursor cursor, List<PostReader.Gap> gaps, @Nullable String failure)
+      implements News {
     public End(Cursor cursor) {
-      this(cursor, List.of());
+      this(cursor, List.of(), null);
     }
   }
 

@@ -86,6 +86,9 @@ final class KeptWriter {
 
   private static void end(JsonGenerator json, KeptNotice.End end) throws IOException {
     cursor(json, end.cursor());
+    if (end.failure() instanceof String reason) {
+      json.writeStringField("failure", reason);
+    }
     if (end.cursor() == null) {
       json.writeArrayFieldStart("gaps");
       for (PostReader.Gap gap : end.gaps()) {

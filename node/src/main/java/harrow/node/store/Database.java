@@ -47,10 +47,8 @@ final class Database {
   private String lastLogWarning = "";
   private boolean exists;
   private long replacements;
-  private long checkedReplacements = -1;
   private long commitUs;
-
-  /** The time that the last transaction has written, on the file's clock. */
+  private @Nullable String damage;
 
   /**
    * The file's own clock when this run's was 0. It counts only time that has surely passed (X3).
@@ -95,17 +93,27 @@ final class Database {
     }
     try {
       var _ = epochUs();
-      if (exists && checkedReplacements != replacements) {
-        checkedReplacements = replacements;
-        new IndexCheck(this, sealer, warn).run();
-      }
     } catch (StorageFailure _) {
       // Whatever needs the file meets the same failure.
     }
   }
 
+  boolean isOpen() {
+    return open != null;
+  }
+
+  /** Why the file's answers may be short, or null. Nothing is then written, as on a full disk. */
+  @Nullable String damage() {
+    return damage;
+  }
+
+  void setDamage(@Nullable String reason) {
+    damage = reason;
+  }
+
   private void onReplaced() {
     replacements++;
+    damage = null;
     closed = null;
   }
 
@@ -158,7 +166,7 @@ final class Database {
 
   boolean hasRoom() {
     try {
-      return !exists || open().hasRoom();
+      return !exists || (damage == null && open().hasRoom());
     } catch (IOException | SQLException e) {
       throw failure(e);
     }
@@ -180,7 +188,9 @@ final class Database {
       if (!database.files.areOurs()) {
         throw new StorageFailure(replaced(), null);
       }
-      if (isWriting()) {
+      if (isWriting() && damage != null) {
+        throw new StorageFailure(damage, null);
+      } else if (isWriting()) {
         saveTime();
         database.checkRoom();
         sync(database);

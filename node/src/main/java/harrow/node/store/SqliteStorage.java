@@ -12,6 +12,7 @@ import harrow.store.StorageFailure;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A node's records in one encrypted SQLite file. One thread uses it. */
 public final class SqliteStorage implements Storage, AutoCloseable {
@@ -20,6 +21,7 @@ public final class SqliteStorage implements Storage, AutoCloseable {
   final Database database;
   private final StoreDirectory stores;
   private final Resealer resealer;
+  private final IndexCheck check;
   private final Sealer sealer;
   private final StoredAuthors authors;
   private final EndedClaims ended;
@@ -41,6 +43,8 @@ public final class SqliteStorage implements Storage, AutoCloseable {
     resealer = new Resealer(file, database, sealer);
     ended = new EndedClaims(database.file());
     authors = new StoredAuthors(database, sealer, identity.authority());
+    RowRepair rows = new RowRepair(database, sealer, authors, identity.authority());
+    check = new IndexCheck(database, rows, time, warn);
   }
 
   @Override
@@ -93,7 +97,13 @@ public final class SqliteStorage implements Storage, AutoCloseable {
   @Override
   public long replacements() {
     database.look();
+    check.runIfDue();
     return database.replacements();
+  }
+
+  @Override
+  public @Nullable String damage() {
+    return database.damage();
   }
 
   @Override

@@ -59,6 +59,22 @@ class FailingDiskTest {
   }
 
   @Test
+  void aLogSaysThatItMayBeShortUntilTheDiskHasRecovered() {
+    store.fault = Fault.FULL;
+    ask(owner, put("moving"));
+    assertThat(endOfLog().failure()).isEqualTo("FULL");
+
+    recover();
+    assertThat(endOfLog().failure()).isNull();
+  }
+
+  private KeptNotice.End endOfLog() {
+    ask(witness, new KeptRequest.Log(GROUP, "log"));
+    StoreNotice last = witness.all(Notice.FromStore.class).getLast().notice();
+    return (KeptNotice.End) ((KeptNotice) last).news();
+  }
+
+  @Test
   void aWillThatFiresOnAFullDiskIsSentOnceAndStoredLater() {
     store.fault = Fault.FULL;
     owner.leave();

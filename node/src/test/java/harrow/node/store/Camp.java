@@ -280,6 +280,16 @@ final class Camp implements AutoCloseable {
     }
 
     @Override
+    public String damage() {
+      return disk.damage();
+    }
+
+    @Override
+    public boolean hasRoom() {
+      return disk.damage() == null;
+    }
+
+    @Override
     public void rollBack() {
       disk.rollBack();
     }

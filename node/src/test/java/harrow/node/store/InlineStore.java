@@ -86,6 +86,11 @@ public final class InlineStore implements Store, AutoCloseable {
     }
 
     @Override
+    public String damage() {
+      return storage.damage();
+    }
+
+    @Override
     public long replacements() {
       return storage.replacements();
     }
