@@ -1,4 +1,4 @@
-# B2460: A store that had failed its check told every client that all was well
+# B2460: a store that had failed its check told every client that all was well
 
 **Found by** the model tester of the core.
 

@@ -1,4 +1,4 @@
-# B2461: A damaged bit in a row was copied into its indexes
+# B2461: a damaged bit in a row was copied into its indexes
 
 **Found by** the model tester of the core.
 

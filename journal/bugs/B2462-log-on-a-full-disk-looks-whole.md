@@ -1,4 +1,4 @@
-# B2462: On a full disk a log looked whole
+# B2462: on a full disk a log looked whole
 
 **Found by** the model tester of the core.
 

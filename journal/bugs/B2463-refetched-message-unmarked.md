@@ -1,4 +1,4 @@
-# B2463: A message that was fetched again came out of order, unmarked
+# B2463: a message that was fetched again came out of order, unmarked
 
 **Found by** the model tester of the core.
 

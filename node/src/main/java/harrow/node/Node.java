@@ -343,7 +343,7 @@ public final class Node {
     loop.submit(nowUs ->
         reading.complete(
             new MetricsServer.Reading(
-                switchboard.protocol().status(nowUs),
+                switchboard.withHeld(switchboard.protocol().status(nowUs)),
                 clients.clients(),
                 udp.unsent(),
                 udp.unread(),

@@ -267,7 +267,13 @@ public final class Kept {
     }
     if (isEverybodyHere && exchange.isMember()) {
       // A wall clock may have been set right, and now there is no other side to leap ahead of (X2).
-      records.clock.follow(context.storage().wallUs() - SECOND);
+      long wallUs = context.storage().wallUs() - SECOND;
+      boolean leaps = wallUs - records.clock.nowUs() > SECOND;
+      records.clock.follow(wallUs);
+      if (leaps) {
+        // The exchange has had its turn, and must pass that on at once.
+        return nowUs;
+      }
     }
 
     long nextUs = polls.advance(posts.feeds);

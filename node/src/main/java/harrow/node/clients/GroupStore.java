@@ -262,6 +262,10 @@ final class GroupStore {
     return queue.delays(session, send);
   }
 
+  Held held() {
+    return queue.held();
+  }
+
   private void enqueue(Session session, Send send, StoreQueue.Write<?> write) {
     queue.add(session, send, write);
     queue.startIfAlone();

@@ -91,6 +91,11 @@ final class KeptSend implements StoreQueue.Write<Tokens.Sent> {
   }
 
   @Override
+  public boolean mayOvertake() {
+    return request.key().isEmpty() && manifest == null;
+  }
+
+  @Override
   public boolean mayBeRepeat() {
     return hasToken() && ((obstacle() != null && isLookingUp) || isTokenKnown);
   }

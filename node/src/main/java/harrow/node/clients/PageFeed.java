@@ -29,6 +29,9 @@ abstract class PageFeed<T> {
   /** The feed that was served longest ago is served first. */
   long lastTurn;
 
+  /** Whether its last page was out of date. */
+  boolean rereads;
+
   private long retryUs;
   private boolean behind = true;
   private boolean reading;
@@ -88,7 +91,7 @@ abstract class PageFeed<T> {
     return nextPage(pageBytes);
   }
 
-  /** There is no page if other feeds had taken the room. */
+  /** There is no page if other feeds had taken the room, or if it was out of date. */
   void onRead(Optional<T> page) {
     reading = false;
     if (page.isEmpty() || onPage(page.get())) {

@@ -73,6 +73,7 @@ final class Pages {
       rooms.add(client.pages.fits(PageFeed.roomOf(client) - client.backlogBytes()));
     }
     Function<Replica, T> work = feed.begin();
+    long askedUs = desk.nowUs();
     reads++;
     desk.store.<Optional<Read<T>>>read(
         replicas -> {
@@ -91,7 +92,17 @@ final class Pages {
             feed.lastTurn = ++turns;
             meters.forEach(each -> each.onTold(done.bytes));
           }
-          answer.match(done -> feed.onRead(done.map(Read::page)), feed::onUnreadable);
+          answer.match(
+              done ->
+                  feed.onRead(done.map(Read::page).filter(page -> isCurrent(feed, page, askedUs))),
+              feed::onUnreadable);
         });
+  }
+
+  /** One from before a pause is read again, once, since what it holds may have expired. */
+  private boolean isCurrent(PageFeed<?> feed, Object page, long askedUs) {
+    Staleness.deduct(page, desk.nowUs() - askedUs);
+    feed.rereads = !feed.rereads && desk.store.hasStoodStill(desk.nowUs());
+    return !feed.rereads;
   }
 }

@@ -46,6 +46,10 @@ final class Parked {
     return entries.stream().mapToLong(Entry::expiresUs).min().orElse(Long.MAX_VALUE);
   }
 
+  Held held() {
+    return new Held(entries.size(), "the group has no view yet");
+  }
+
   void refuseAllOf(Session session, String reason) {
     refuse(entry -> entry.send.client() == session.id, reason);
   }

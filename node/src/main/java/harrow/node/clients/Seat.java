@@ -345,4 +345,8 @@ final class Seat {
       protocol.throttle(nowUs, group, on);
     }
   }
+
+  Held held() {
+    return parked.held();
+  }
 }

@@ -271,6 +271,10 @@ final class StoreDesk implements Bulk.Listener {
     return groups.get(group);
   }
 
+  Held held(String group) {
+    return groups.get(group) instanceof GroupStore at ? at.held() : Held.NONE;
+  }
+
   Set<String> groups() {
     return groups.keySet();
   }

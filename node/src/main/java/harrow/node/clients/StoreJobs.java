@@ -1,6 +1,8 @@
 package harrow.node.clients;
 
+import harrow.protocol.api.Priority;
 import harrow.store.Replica;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -17,9 +19,17 @@ final class StoreJobs {
   /** What a queued job takes besides its bytes. */
   private static final int JOB_BYTES = 256;
 
+  /**
+   * The store works in the order given, so all groups together give it only so many of their
+   * clients' writes of one priority. That fills a transaction, and is all that a more urgent one
+   * waits for.
+   */
+  private static final int WINDOW = 1024;
+
   private final Store store;
   private final Runnable wake;
   private final Map<String, Long> inboundByGroup = new HashMap<>();
+  private final Map<Priority, Map<String, Integer>> startedByGroup = new EnumMap<>(Priority.class);
   private long inboundBytes;
   private int openWrites;
   private int abandonedWrites;
@@ -77,6 +87,19 @@ final class StoreJobs {
           wake.run();
           done.accept(answer);
         });
+  }
+
+  /** How many more of that group's writes may start. The groups that are writing share alike. */
+  int roomFor(String group, Priority priority) {
+    Map<String, Integer> started = startedByGroup.getOrDefault(priority, Map.of());
+    int sharers = started.size() + (started.containsKey(group) ? 0 : 1);
+    return Math.ceilDiv(WINDOW, sharers) - started.getOrDefault(group, 0);
+  }
+
+  void countStarted(String group, Priority priority, int change) {
+    startedByGroup
+        .computeIfAbsent(priority, _ -> new HashMap<>())
+        .merge(group, change, (was, more) -> was + more == 0 ? null : was + more);
   }
 
   /** Counts the writes that the disk still has, and whose clients have stopped waiting. */

@@ -3,6 +3,7 @@ package harrow.node.clients;
 import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.station.Agenda.SECOND;
+import static java.util.stream.Collectors.toSet;
 
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Priority;
@@ -10,6 +11,7 @@ import harrow.protocol.api.Result;
 import harrow.protocol.api.Send;
 import harrow.store.Replica;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -49,6 +51,11 @@ final class StoreQueue {
 
     /** Whether the disk may show, or has shown, that it has been done before. */
     default boolean mayBeRepeat() {
+      return false;
+    }
+
+    /** Whether its place among its client's writes of other priorities changes nothing. */
+    default boolean mayOvertake() {
       return false;
     }
 
@@ -136,6 +143,11 @@ final class StoreQueue {
   private final SequencedSet<Entry> outgoing = new LinkedHashSet<>();
   private long firstExpiryUs = NEVER;
 
+  /** The clients whose waiting writes do not wait for room at the disk. */
+  private final Set<Long> hurried = new HashSet<>();
+
+  private boolean lacksRoom;
+
   StoreQueue(StoreDesk desk, String group) {
     this.desk = desk;
     this.group = group;
@@ -146,7 +158,19 @@ final class StoreQueue {
     Entry entry = new Entry(session, send, write.firedPriority());
     entry.start = () -> write.start(answer -> onAnswer(entry, write, answer));
     entry.write = write;
+    if (send.holdMs() == 0 || (!write.mayOvertake() && hasOtherLanes(send))) {
+      hurried.add(send.client());
+    }
     enter(entry, unstarted);
+  }
+
+  private boolean hasOtherLanes(Send send) {
+    for (Priority other : Priority.values()) {
+      if (other != send.priority() && lanes.containsKey(new Lane(send.client(), other))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns whether the send has been put behind its client's requests, lest it overtake them. */
@@ -167,10 +191,13 @@ final class StoreQueue {
 
   /**
    * Behind others that wait, a new entry is left to the next {@link #startAll}, which looks at them
-   * all.
+   * all. One that is more urgent than the first goes before the disk is given more of those.
    */
   void startIfAlone() {
-    if (unstarted.size() == 1) {
+    Send last = unstarted.getLast().send;
+    if (unstarted.size() == 1
+        || (last.priority().compareTo(unstarted.getFirst().send.priority()) < 0
+            && Objects.requireNonNull(lanes.get(laneOf(last))).size() == 1)) {
       startAll();
     }
   }
@@ -180,24 +207,39 @@ final class StoreQueue {
     if (unstarted.isEmpty() || isDiskBehind()) {
       return;
     }
-    Set<Lane> blocked = new HashSet<>();
-    List<Entry> ready = new ArrayList<>();
-    for (Iterator<Entry> waiting = unstarted.iterator();
-        waiting.hasNext() && blocked.size() < lanes.size(); ) {
-      Entry entry = waiting.next();
-      var _ =
-          blocked.contains(laneOf(entry.send)) || entry.obstacle() != null
-              ? blocked.add(laneOf(entry.send))
-              : ready.add(entry);
-    }
-    for (Entry entry : ready) {
+    for (Entry entry : ready()) {
       unstarted.remove(entry);
       atDisk.add(entry);
+      desk.jobs.countStarted(group, entry.send.priority(), 1);
       entry.expiresUs = entry.send.holdMs() == 0 ? desk.nowUs() + DISK_US : entry.expiresUs;
       entry.startedUs = desk.store.runningUs();
       entry.patienceUs = Math.min(DISK_US, entry.expiresUs - desk.nowUs());
       entry.start.run();
     }
+  }
+
+  private List<Entry> ready() {
+    Map<Priority, Integer> room = new EnumMap<>(Priority.class);
+    Set<Lane> blocked = new HashSet<>();
+    List<Entry> ready = new ArrayList<>();
+    lacksRoom = false;
+    for (Iterator<Entry> waiting = unstarted.iterator();
+        waiting.hasNext() && blocked.size() < lanes.size(); ) {
+      Entry entry = waiting.next();
+      Lane lane = laneOf(entry.send);
+      int left = room.computeIfAbsent(lane.priority, it -> desk.jobs.roomFor(group, it));
+      if (blocked.contains(lane) || entry.obstacle() != null) {
+        blocked.add(lane);
+      } else if (left <= 0 && !hurried.contains(lane.client)) {
+        blocked.add(lane);
+        lacksRoom = true;
+      } else {
+        room.put(lane.priority, left - 1);
+        ready.add(entry);
+      }
+    }
+    hurried.retainAll(blocked.stream().map(Lane::client).collect(toSet()));
+    return ready;
   }
 
   private boolean isDiskBehind() {
@@ -209,6 +251,8 @@ final class StoreQueue {
   }
 
   private <T> void onAnswer(Entry entry, Write<T> write, Store.Answer<T> answer) {
+    desk.jobs.countStarted(group, entry.send.priority(), -1);
+    desk.wake();
     if (!atDisk.remove(entry)) {
       desk.jobs.countAbandoned(-1);
       if (entry.isOverdue) {
@@ -251,9 +295,38 @@ final class StoreQueue {
 
   /** Answers what has waited for too long, and returns when more may have. */
   long expire(long nowUs) {
-    if (nowUs < firstExpiryUs) {
-      return firstExpiryUs;
+    long hungUs = desk.isDiskOverdue() ? giveUpOnDisk(nowUs) : NEVER;
+    if (nowUs >= firstExpiryUs) {
+      expireHolds(nowUs);
     }
+    return Math.min(hungUs, firstExpiryUs);
+  }
+
+  /**
+   * A disk that hangs must not silence anybody, so a lane in which a send or a will waits loses its
+   * writes at once. Any other's hold counts from when the disk fell silent, so that a client which
+   * writes one thing at a time does not wait it out for each. Returns when to look again.
+   */
+  private long giveUpOnDisk(long nowUs) {
+    long silentUs = desk.store.silentUs();
+    Set<Lane> given = new HashSet<>();
+    outgoing.forEach(entry -> given.add(laneOf(entry.send)));
+    long nextUs = NEVER;
+    for (Entry entry : unstarted) {
+      long leftUs = entry.send.holdMs() * MS - silentUs;
+      if (entry.write != null && entry.write.firedPriority() != null) {
+        given.addAll(entry.holds);
+      } else if (leftUs > 0) {
+        nextUs = Math.min(nextUs, nowUs + leftUs);
+      }
+    }
+    Predicate<Entry> isInTheWay = entry -> entry.holds.stream().anyMatch(given::contains);
+    giveUp(atDisk, isInTheWay, DISK_HANGS);
+    giveUp(unstarted, isInTheWay.or(entry -> entry.send.holdMs() * MS <= silentUs), DISK_HANGS);
+    return nextUs;
+  }
+
+  private void expireHolds(long nowUs) {
     for (Entry entry : atDisk) {
       // Time for which the whole node stood still is not held against its disk.
       long leftUs = desk.store.hangs() ? 0 : entry.patienceUs - atDiskUs(entry);
@@ -271,7 +344,6 @@ final class StoreQueue {
             .flatMap(SequencedSet::stream)
             .mapToLong(entry -> entry.expiresUs)
             .reduce(NEVER, Math::min);
-    return firstExpiryUs;
   }
 
   /**
@@ -309,17 +381,40 @@ final class StoreQueue {
     }
     return entry.obstacle() instanceof String obstacle
         ? "hold_ms passed before " + obstacle
-        : BEHIND_ANOTHER;
+        : lacksRoom ? waitForDisk(entry) : BEHIND_ANOTHER;
+  }
+
+  /** What a sound disk is writing is not held, nor are the sends that wait for that alone. */
+  Held held() {
+    int waiting = unstarted.size() + outgoing.size();
+    if (desk.isDiskOverdue()) {
+      return new Held(waiting + atDisk.size(), DISK_HANGS);
+    } else if (unstarted.isEmpty()) {
+      return atDisk.isEmpty() ? new Held(waiting, "an earlier send with its key") : Held.NONE;
+    }
+    return new Held(
+        waiting,
+        unstarted.getFirst().obstacle() instanceof String obstacle
+            ? "nothing could be saved before " + obstacle
+            : "this node's disk is busy");
   }
 
   /** Refuses what those clients have asked for, unless the disk has it already. */
   void dismiss(Predicate<Session> gone, String reason) {
+    if (lacksRoom) {
+      // A client need not stay for as long as the disk takes.
+      unstarted.stream()
+          .filter(entry -> gone.test(entry.session))
+          .forEach(entry -> hurried.add(entry.send.client()));
+      startAll();
+    }
     giveUp(outgoing, entry -> gone.test(entry.session), reason);
     giveUp(unstarted, entry -> gone.test(entry.session), reason);
   }
 
   /** Answers every request. What the disk has begun may yet be saved, and so ends unknown. */
   void giveUpAll(String reason) {
+    lacksRoom = false;
     dismiss(_ -> true, reason);
     giveUp(atDisk, _ -> true, reason);
   }

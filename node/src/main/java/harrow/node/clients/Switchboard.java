@@ -6,6 +6,7 @@ import harrow.protocol.api.Event;
 import harrow.protocol.api.Payload;
 import harrow.protocol.api.Protocol;
 import harrow.protocol.api.Send;
+import harrow.protocol.api.Status;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -116,6 +117,15 @@ public final class Switchboard {
     return store == null ? List.of() : store.outputs.usage(seats.keySet(), keepChatS);
   }
 
+  /** Adds the sends that wait in the node to those that the protocol holds. */
+  public Status withHeld(Status status) {
+    return Held.addTo(
+        status,
+        group ->
+            (seats.get(group) instanceof Seat seat ? seat.held() : Held.NONE)
+                .plus(store == null ? Held.NONE : store.held(group)));
+  }
+
   public Protocol protocol() {
     return protocol;
   }
@@ -224,7 +234,8 @@ public final class Switchboard {
 
   private void report(long nowUs, Session session, Request.Status asked) {
     Notice report =
-        new Notice.Report(protocol.status(nowUs, asked.withGroups(), asked.withPeers()), stores());
+        new Notice.Report(
+            withHeld(protocol.status(nowUs, asked.withGroups(), asked.withPeers())), stores());
     String noRoom = "the node has no room for the status, since its clients have left much unread";
     session.tell(session.canHold(report) ? report : new Notice.Rejected(noRoom, null, null));
   }

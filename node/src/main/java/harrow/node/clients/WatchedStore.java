@@ -25,6 +25,7 @@ final class WatchedStore implements Store {
   private long lookUs = NEVER;
   private long lastUs;
   private long runningUs;
+  private long heardUs;
 
   WatchedStore(Store store) {
     this.store = store;
@@ -51,8 +52,9 @@ final class WatchedStore implements Store {
   }
 
   private <T> Consumer<Answer<T>> counted(Consumer<Answer<T>> done) {
-    openJobs++;
+    heardUs = openJobs++ == 0 ? runningUs : heardUs;
     return answer -> {
+      heardUs = runningUs;
       openJobs--;
       silentLooks = 0;
       lookUs = NEVER;
@@ -70,13 +72,22 @@ final class WatchedStore implements Store {
     return runningUs;
   }
 
+  /** For how long, on that clock, it has had work and given no answer. */
+  long silentUs() {
+    return openJobs == 0 ? 0 : runningUs - heardUs;
+  }
+
+  /** While the store has work, a look is never missed by a node that runs. */
+  boolean hasStoodStill(long nowUs) {
+    return nowUs - lastUs >= 2 * LOOK_US;
+  }
+
   void look(long nowUs) {
-    // While the store has work, a look is never missed by a node that runs.
-    runningUs += nowUs - lastUs < 2 * LOOK_US ? nowUs - lastUs : 0;
+    runningUs += hasStoodStill(nowUs) ? 0 : nowUs - lastUs;
     lastUs = nowUs;
-    if (openJobs > 0 && !hangs() && (lookUs == NEVER || nowUs >= lookUs)) {
-      silentLooks++;
-      lookUs = hangs() ? NEVER : nowUs + LOOK_US;
+    if (openJobs > 0 && (lookUs == NEVER || nowUs >= lookUs)) {
+      silentLooks += hangs() ? 0 : 1;
+      lookUs = nowUs + LOOK_US;
     }
   }
 

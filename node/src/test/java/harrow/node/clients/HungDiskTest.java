@@ -215,6 +215,33 @@ class HungDiskTest {
   }
 
   @Test
+  void aDiskThatIsKnownToHangHoldsUpNoSendWhateverTheHolds() {
+    put("syncing", Integer.MAX_VALUE);
+    pair.runFor(8 * SECOND);
+    put("queued", Integer.MAX_VALUE);
+    pair.runFor(SECOND);
+    assertThat(told()).containsExactly("watch failed");
+
+    send("plain", 30_000);
+    pair.runFor(100 * MS);
+    assertThat(told())
+        .containsExactly("watch failed", "syncing Unknown", "queued Refused", "plain Stable");
+  }
+
+  @Test
+  void aHoldCountsFromWhenTheDiskFellSilent() {
+    put("first", 8000);
+    pair.runFor(9 * SECOND);
+    put("second", 8000);
+    put("patient", 13_000);
+    pair.runFor(100 * MS);
+    assertThat(told()).containsExactly("watch failed", "first Unknown", "second Refused");
+
+    pair.runFor(5 * SECOND);
+    assertThat(told()).endsWith("patient Refused");
+  }
+
+  @Test
   void neitherAClaimNorAReleaseThatFailedLeavesAWillToFire() {
     claim("late");
     waitOutTheDefaultHold();

@@ -42,6 +42,9 @@ public final class InlineStore implements Store, AutoCloseable {
   /** It hangs as in a sync, when the work can no longer be cancelled. */
   public boolean answersNothing;
 
+  /** Like the real one, it then looks at its clocks only when it has a job or is due. */
+  public boolean sleepsWhenIdle;
+
   public final Replicas replicas;
 
   /** When the store wants its next poll, even if it has no job. */
@@ -163,7 +166,7 @@ public final class InlineStore implements Store, AutoCloseable {
 
   @Override
   public void poll(Replicas.Outputs outputs) {
-    if (hangs) {
+    if (hangs || (sleepsWhenIdle && jobs.isEmpty() && storage.nowUs() < dueUs)) {
       return;
     }
     List<Job<?>> batch = List.copyOf(jobs);

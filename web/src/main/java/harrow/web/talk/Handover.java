@@ -23,6 +23,9 @@ final class Handover {
   /** The lines that must keep their order. {@link Sending} bounds how many wait in one. */
   private record Lane(String person, String group, Priority priority) {}
 
+  /** A disk that is known to hang has been silent for longer, so the node refuses at once. */
+  private static final Duration FAILED_DISK_HOLD = Duration.ofSeconds(5);
+
   private final Map<Lane, CompletableFuture<?>> lastInLane = new HashMap<>();
   private final Client client;
   private final Duration keep;
@@ -91,8 +94,9 @@ final class Handover {
   }
 
   private CompletableFuture<Saved> keep(Room room, Post post, Send send, byte[] photo) {
-    return CompletableFuture.completedFuture(send)
-        .thenComposeAsync(_ -> save(send, photo), Thread::startVirtualThread)
+    return CompletableFuture.completedFuture(
+            room.diskHasFailed ? send.holdingFor(FAILED_DISK_HOLD) : send)
+        .thenComposeAsync(held -> save(held, photo), Thread::startVirtualThread)
         .whenCompleteAsync(
             (saved, failure) -> {
               if (failure == null) {

@@ -38,7 +38,7 @@ final class Room {
   private @Nullable Set<String> known;
   private @Nullable Absence latestAbsence;
   private boolean hasBegun;
-  private boolean diskHasFailed;
+  boolean diskHasFailed;
 
   Room(String group, Feed feed, Posts posts, Keeping keeping, Executor thread) {
     this.group = group;

@@ -20,11 +20,43 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class HandoverTest {
+  private static final String BELONGS = "{\"event\":\"belongs\",\"ref\":\"1\"}\n";
+
   private volatile Instant now = Instant.EPOCH;
+
+  private interface Script {
+    void play(Client client, SocketChannel node, BufferedReader requests) throws Exception;
+  }
+
+  @TempDir private Path directory;
 
   @Test
   @Timeout(60)
-  void aLineThatWaitedForAFrozenNodeSaysWhenItWasTyped(@TempDir Path directory) throws Exception {
+  void aLineThatWaitedForAFrozenNodeSaysWhenItWasTyped() throws Exception {
+    atANode((client, node, requests) -> {
+      type(client, "cross now", Duration.ZERO, false);
+      assertThat(requests.readLine()).doesNotContain("cross now");
+
+      now = Instant.ofEpochSecond(70);
+      node.write(UTF_8.encode(BELONGS));
+
+      assertThat(requests.readLine()).contains("[typed 3 min earlier] cross now");
+    });
+  }
+
+  @Test
+  @Timeout(60)
+  void aLineDoesNotWaitLongForADiskThatHasFailed() throws Exception {
+    atANode((client, node, requests) -> {
+      type(client, "cross now", Duration.ofHours(1), true);
+      assertThat(requests.readLine()).doesNotContain("cross now");
+      node.write(UTF_8.encode(BELONGS));
+
+      assertThat(requests.readLine()).contains("keep_s", "\"hold_ms\":5000");
+    });
+  }
+
+  private void atANode(Script script) throws Exception {
     Path socket = directory.resolve("s");
     try (var server = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
       server.bind(UnixDomainSocketAddress.of(socket));
@@ -33,24 +65,18 @@ class HandoverTest {
       try (SocketChannel node = server.accept()) {
         node.write(UTF_8.encode("{\"event\":\"hello\",\"protocol\":1}\n"));
         try (Client client = dial.get()) {
-          type(client, "cross now");
-          BufferedReader requests = new BufferedReader(Channels.newReader(node, UTF_8));
-          assertThat(requests.readLine()).doesNotContain("cross now");
-
-          now = Instant.ofEpochSecond(70);
-          node.write(UTF_8.encode("{\"event\":\"belongs\",\"ref\":\"1\"}\n"));
-
-          assertThat(requests.readLine()).contains("[typed 3 min earlier] cross now");
+          script.play(client, node, new BufferedReader(Channels.newReader(node, UTF_8)));
         }
       }
     }
   }
 
-  private void type(Client client, String text) {
+  private void type(Client client, String text, Duration keep, boolean diskHasFailed) {
     Feed feed = new Feed(() -> {});
     Room room = new Room("ops", feed, new Posts(feed), client.keeping(), Runnable::run);
+    room.diskHasFailed = diskHasFailed;
     Typed typed = new Typed("12345678", feed.run(), 0, "ops", text, false, 2, new byte[0]);
-    new Handover(client, Duration.ZERO, Runnable::run, () -> now, _ -> {})
+    new Handover(client, keep, Runnable::run, () -> now, _ -> {})
         .send(room, new Post(Person.OPERATOR, typed.id(), "ops"), typed);
   }
 }
