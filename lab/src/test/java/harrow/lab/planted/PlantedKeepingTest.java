@@ -67,8 +67,9 @@ class PlantedKeepingTest {
             5,
             new Edit(
                 "store.Unread",
-                "if (floor == null) {",
-                "floor = Cursor.START; if (floor == null) {"));
+                "if (gaps == null) {",
+                "gaps = load(posts, new ConsumerNotes(posts).placeOf(\"nobody\"), _ -> {});"
+                    + " if (gaps == null) {"));
 
     assertThat(report.kept().repeated())
         .isPositive()
