@@ -72,7 +72,9 @@ final class Exchange {
     detours = new Detours(context, records, partners);
   }
 
-  /** It changes when the membership ends, and when the disk may have lost what it was given. */
+  /**
+   * It changes when a membership begins or ends, and when the disk may have lost what it was given.
+   */
   long epoch() {
     return epoch;
   }
@@ -83,6 +85,7 @@ final class Exchange {
   }
 
   void onNeighbours(Bulk.View view, List<Neighbour> neighbours) {
+    epoch += isMember() ? 0 : 1;
     this.view = view;
     echo.onView(view);
     second.onView(view);

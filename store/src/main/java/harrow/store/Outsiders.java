@@ -101,7 +101,7 @@ final class Outsiders {
 
   /** The state that a reply is about to give, for which a later offer will vouch. */
   long stateToGive() {
-    hasNews |= vouching.isBehind();
+    hasNews |= vouching.isBehind() && !vouching.isWaiting();
     return vouching.state();
   }
 

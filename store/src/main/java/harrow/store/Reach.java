@@ -1,6 +1,5 @@
 package harrow.store;
 
-import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.station.Agenda.SECOND;
 
@@ -21,9 +20,6 @@ final class Reach {
   /** What there was no room for is asked for again this often. */
   private static final long RETRY_US = 60 * SECOND;
 
-  /** The store hears of a view's neighbours within this time of the view. */
-  private static final long NEW_VIEW_US = 250 * MS;
-
   /** A start or a crash can leave members that are within reach in other views for this long. */
   private static final long MERGE_US = 5 * SECOND;
 
@@ -33,10 +29,10 @@ final class Reach {
   /**
    * What this node knew at some time that it had yet to hear or do.
    *
-   * @param views how many the exchange will have been told of, by {@code viewUs} at the latest
+   * @param views how many the exchange will have been told of
    * @param refetches how many times it will have asked again for what it had missed
    */
-  record Backlog(long views, long viewUs, long refetches) {}
+  record Backlog(long views, long refetches) {}
 
   final ReceiptPolls polls;
   final Outsiders outsiders;
@@ -53,7 +49,10 @@ final class Reach {
   private long refetches;
   private long viewId;
   private long views;
-  private long newViewUs;
+
+  /** Whether the node is in a view whose neighbours the exchange has yet to be told. */
+  private boolean expectsView;
+
   private long joinedUs;
   private long steadyUs;
   private long lookUs = NEVER;
@@ -79,19 +78,25 @@ final class Reach {
 
   void onLeft() {
     members = Set.of();
+    viewId = 0;
+    onExpectedView();
     steadyUs = records.nowUs() + CALL_US;
   }
 
   void onView() {
-    newViewUs = records.nowUs() + NEW_VIEW_US;
+    expectsView = true;
+  }
+
+  private void onExpectedView() {
+    views++;
+    expectsView = false;
   }
 
   void onNeighbours() {
     Set<String> latest = Set.copyOf(exchange.view().members());
     if (viewId != view()) {
       viewId = view();
-      views++;
-      newViewUs = 0;
+      onExpectedView();
     }
     joinedUs = members.isEmpty() ? records.nowUs() : joinedUs;
     // Members that come and go all the time must not put it off for ever.
@@ -162,16 +167,13 @@ final class Reach {
   }
 
   Backlog backlog() {
-    return new Backlog(views + 1, newViewUs, refetches + (missed ? 1 : 0));
+    return new Backlog(views + (expectsView ? 1 : 0), refetches + (missed ? 1 : 0));
   }
 
   /** Whether the exchange is in the view that the node was in then, or in a later one. */
   boolean knowsView(Backlog backlog) {
-    if (views < backlog.views && records.nowUs() < backlog.viewUs) {
-      lookAgainAt(backlog.viewUs);
-      return false;
-    }
-    return !exchange.isMember() || members.containsAll(belonging.get().present().keySet());
+    return views >= backlog.views
+        && (!exchange.isMember() || members.containsAll(belonging.get().present().keySet()));
   }
 
   boolean hasRefetched(Backlog backlog) {

@@ -46,7 +46,7 @@ final class ReadBarriers {
     return awaitsHungDisk;
   }
 
-  /** The membership has ended, or the disk may have lost what was fetched. */
+  /** A membership has begun or ended, or the disk may have lost what was fetched. */
   void forget() {
     served = 0;
     running = null;

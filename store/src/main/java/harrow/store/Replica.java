@@ -243,6 +243,9 @@ public final class Replica {
   }
 
   public void onNeighbours(Bulk.View view, List<Neighbour> neighbours) {
+    if (!exchange.isMember()) {
+      readers.forget();
+    }
     exchange.onNeighbours(view, neighbours);
     kept.onNeighbours();
   }

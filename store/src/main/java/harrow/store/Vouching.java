@@ -48,6 +48,10 @@ final class Vouching {
     return vouched != state();
   }
 
+  boolean isWaiting() {
+    return pending != null;
+  }
+
   /** Whether it could vouch for the present state at once. */
   boolean isSettled() {
     return isOver(newWait());

@@ -133,8 +133,8 @@ class BarrierTest extends KeptCamp {
     send(bo, "anything");
     Belonging belonging = belonging(List.of(ana, bo, cy, away), ana, bo, cy);
     for (int step = 0; step < 30; step++) {
-      camp.nextView();
       ana.tell(Replica::onView);
+      camp.nextView();
       ana.tell(replica -> replica.kept().onBelonging(belonging));
       camp.runFor(HOP_US);
     }
@@ -188,6 +188,20 @@ class BarrierTest extends KeptCamp {
       camp.runFor(HOP_US);
     }
     assertThat(ana.with(replica -> replica.read(0, Long.MAX_VALUE)).caughtUp()).isTrue();
+  }
+
+  @Test
+  void soItDoesWhileTheNewViewHasNoNeighboursYet() {
+    show(ana);
+    camp.settle();
+    ana.tell(Replica::onView);
+    camp.settle();
+    assertThat(ana.page().caughtUp()).isFalse();
+
+    meet(List.of(ana, bo, cy), List.of());
+    camp.link(ana, bo, cy);
+    camp.settle();
+    assertThat(ana.page().caughtUp()).isTrue();
   }
 
   @Test
