@@ -156,7 +156,7 @@ final class AuthorOrder {
       Wait wait = await(author, late || post.seq() == 1 ? 0 : FIRST_GAP_US);
       wait.cameLive |= !late;
       wait.laterFromUs = Math.min(wait.laterFromUs, post.timeUs());
-      wait.chain.add(post, feed.mayFollowLost && post.seq() == 1);
+      wait.chain.add(feed, post);
       if (!late && reach.isHung(author)) {
         wait.doubtsHangUntilUs = records.nowUs() + HungDisk.LEASE_US;
       }
@@ -494,6 +494,13 @@ final class AuthorOrder {
     if (wait.listing instanceof Listing listing
         && listing.showsNoneBetween(toldUpToUs(author), wait.chain.firstUs(post))) {
       gaps.excuse(held.feed(), post, freshUntilUs(held), listing);
+    }
+    for (Chain.Start start : wait.chain.takeStartsBefore(post)) {
+      if (isOutOfReach
+          && start.post().timeUs() > releasedUs(author)
+          && feeds.find(start.feed()) instanceof Feed its) {
+        gaps.beforeSkip(its, start.post(), true);
+      }
     }
     gaps.beforeSkip(held.feed(), post, isOutOfReach);
     if (isOutOfReach) {

@@ -179,6 +179,7 @@ final class Exchange {
       nextUs = Math.min(nextUs, partner.answer());
       boolean gainedFiles = partner.filePull.takeGain();
       if (partner.pull.takeGain() || gainedFiles) {
+        partner.hasGiven = true;
         others(partner).forEach(hasHadDamage ? Partner::offerAgain : Partner::announce);
       }
       if (fetching) {

@@ -56,6 +56,9 @@ final class Partner {
   /** The number of the first view whose echo it has yet to be offered. */
   long awaitsEchoOf;
 
+  /** Whether the running pulls have brought something. */
+  boolean hasGiven;
+
   private final Kept kept;
 
   private final Replicas.Context context;
@@ -323,6 +326,11 @@ final class Partner {
   /** Once the last pull is over, begins one for the kinds in which the latest offer differs. */
   void compare(Supplier<List<Long>> ours) {
     noteEndOfPull();
+    if (hasGiven && pull.isDone() && filePull.isDone()) {
+      // It may have lost its disk while its reply was on the way.
+      hasGiven = false;
+      announce();
+    }
     if (owesFileComparison && heard != null && filePull.isBetweenTurns()) {
       owesFileComparison = false;
       pullIfOffered(filePull, heard, Feeds.FILES_KIND, ours, owesFileRefetch);

@@ -99,6 +99,18 @@ class BarrierTest extends KeptCamp {
   }
 
   @Test
+  void itsReplacementStillRaisesTheGapForWhatItFollowed() {
+    send(ana, "order");
+    deliver(ana, send(ana, "here", HOUR_S, "position"), bo);
+    deliver(ana, send(ana, "there", HOUR_S, "position"), bo);
+    ana.kill();
+    meet(List.of(bo, cy), List.of());
+    camp.link(bo, cy);
+    camp.settle();
+    assertThat(told(bo)).containsExactly("out_of_reach [ana]", "there");
+  }
+
+  @Test
   void aGapComesThoughMessagesKeepExpiringAndViewsKeepChanging() {
     for (int lifeS = 1; lifeS < 90; lifeS++) {
       send(ana, "brief", lifeS, "");

@@ -317,9 +317,6 @@ public final class BulkLinks implements Service, Bulk {
     for (Opened open : opened.values()) {
       if (open.group.isChanging()) {
         open.reviewUs = 0;
-        // A detour ends with its view at both ends, and is made again if it is still needed.
-        Lanes.closeIf(
-            open.lanes, link -> laneTo(open, link).guest || open.detours.contains(link.name()));
       } else if (allLanes.isAnyBusy(open.lanes)
           || open.group.viewId() != open.reviewedView
           || station.nowUs() >= Math.min(open.reviewUs, open.dueUs())) {
