@@ -8,4 +8,4 @@
 
 **Fix.** `BackgroundGate` decides for the exchange, the register and credentials (L21), and gives a kind that has waited a share. In a neighbour's queue, topics share the link by bytes (`TopicQueue`). A flood gives up about 6% of a full uplink while something waits. The order came after 2 s.
 
-**Test.** `BackgroundGateTest`, `TopicQueueTest`, and the store's hunt with `--busy`.
+**Test.** `BackgroundGateTest`, `TopicQueueTest`, and `StrainTest.aDeviceThatWasAwayCatchesUpOverFullUplinks`.

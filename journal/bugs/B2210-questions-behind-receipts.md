@@ -8,4 +8,4 @@
 
 **Fix.** Questions and their answers have topics of their own, and the newest goes first. Polls leave room in a link's queue for a whole reply.
 
-**Test.** `HuntTest.alsoUnderAStrain`.
+**Test.** `StrainTest.aQuestionPassesThePollsForABurstOfFiles`.

@@ -8,4 +8,4 @@
 
 **Fix.** A pull waits for another only once.
 
-**Test.** `HuntTest.alsoUnderAStrain`.
+**Test.** `BarrierTest.aNeighbourThatIsAlwaysBeingAskedLeavesAnotherItsTurn`.

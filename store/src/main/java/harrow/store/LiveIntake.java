@@ -131,6 +131,12 @@ public final class LiveIntake {
     }
   }
 
+  boolean hasLostInFlight() {
+    return inFlight.stream()
+        .anyMatch(id ->
+            !(kept.posts().feeds.find(id) instanceof Feed feed && feed.had.contains(id.seq())));
+  }
+
   void onLoaded(Feeds feeds) {
     for (MessageId id : inFlight) {
       if (feeds.find(id) instanceof Feed feed) {

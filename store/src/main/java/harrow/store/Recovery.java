@@ -30,6 +30,12 @@ final class Recovery {
         : PostWriter.Footing.CAUGHT_UP;
   }
 
+  /** The disk no longer has what was given. */
+  void forget() {
+    hasCaughtUp = false;
+    search = null;
+  }
+
   void advance() {
     hasMetOthers |= exchange.hasOffers();
     if (hasCaughtUp || !exchange.hasCompany()) {
@@ -40,8 +46,11 @@ final class Recovery {
     hasCaughtUp = search.isOver() && !search.barrier().givers().isEmpty();
   }
 
-  Listing answer(Listing.Question question) {
+  /** It is null while a message may yet go out live that the disk has lost. */
+  @Nullable Listing answer(Listing.Question question) {
     Posts posts = kept.posts();
-    return Listing.of(posts, posts.records.self().name(), question, hasCaughtUp);
+    return kept.live().hasLostInFlight()
+        ? null
+        : Listing.of(posts, posts.records.self().name(), question, hasCaughtUp);
   }
 }

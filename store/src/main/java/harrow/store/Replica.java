@@ -443,6 +443,7 @@ public final class Replica {
   void onReplaced() {
     onRollback("the store was replaced, and refills from the other members");
     kept.recollection.forget();
+    kept.recovery.forget();
     bytes = -1;
     restUs = 0;
     restUntilUs = 0;

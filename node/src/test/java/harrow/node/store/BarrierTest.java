@@ -8,11 +8,16 @@ import harrow.node.store.Camp.Node;
 import harrow.protocol.api.Belonging;
 import harrow.protocol.api.Bulk;
 import harrow.protocol.api.Neighbour;
+import harrow.protocol.api.Payload;
+import harrow.protocol.api.Priority;
 import harrow.protocol.bulk.Piece;
 import harrow.protocol.bulk.Piece.Topic;
 import harrow.store.RecentlyLive;
 import harrow.store.Replica;
+import harrow.store.kept.Body;
 import harrow.store.kept.LivePost;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -135,6 +140,53 @@ class BarrierTest extends KeptCamp {
       camp.runFor(camp.stepUs);
     }
     assertThat(held(bo)).isEqualTo(orders);
+  }
+
+  @Test
+  void aNeighbourThatIsAlwaysBeingAskedLeavesAnotherItsTurn() {
+    // Ana never gets this, so each of her offers differs.
+    bo.put("own", "value");
+    bo.tamper = piece -> Piece.isOf(Topic.REPLY, piece) ? new byte[0] : piece;
+    camp.link(Neighbour.Way.NEAR, ana, bo);
+    for (int step = 0; step < 100; step++) {
+      if (step == 20) {
+        cy.put("road", "closed");
+        camp.link(cy, bo);
+      }
+      ana.put("position", "at " + step);
+      camp.runFor(HOP_US);
+    }
+    assertThat(bo.values()).containsEntry("road", "closed");
+  }
+
+  @Test
+  void aGiverThatLosesItsDiskDuringItsReplyGetsItBack() throws IOException {
+    camp.link(ana, bo);
+    camp.settle();
+    List<byte[]> late = new ArrayList<>();
+    ana.tamper = piece -> Piece.isOf(Topic.REPLY, piece) && late.add(piece) ? new byte[0] : piece;
+    send(ana, "order");
+    camp.runFor(2 * SECOND);
+    Files.delete(ana.file());
+    camp.runFor(6 * SECOND);
+
+    long link = bo.links.keySet().iterator().next().id();
+    List.copyOf(late).forEach(piece -> bo.tell(replica -> replica.onPiece(link, piece)));
+    camp.settle();
+    assertThat(held(ana)).containsExactly("order");
+  }
+
+  @Test
+  void anAuthorWhoseStoreWasRemovedVouchesForNothing() throws IOException {
+    camp.link(ana, bo, cy);
+    camp.settle();
+    var body = new Body(new Payload(new byte[] {'1'}, true), HOUR_S, "position", null);
+    ana.tell(replica -> replica.kept().writer().send(body, Priority.BULK, null));
+    LivePost urgent = send(ana, "2");
+    Files.delete(ana.file());
+    deliver(ana, urgent, bo);
+    camp.runFor(30 * SECOND);
+    assertThat(told(bo)).containsExactly("out_of_reach [ana]", "2");
   }
 
   @Test
