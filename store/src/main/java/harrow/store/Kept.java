@@ -20,9 +20,11 @@ public final class Kept {
    *
    * @param hasUnread whether some consumer may be owed something
    * @param soleHolder whether some message of this node's own may be on no other disk
+   * @param soleWitness whether one has expired of which no other device may know
    */
-  public record Summary(long messages, long bytes, boolean hasUnread, boolean soleHolder) {
-    public static final Summary NONE = new Summary(0, 0, false, false);
+  public record Summary(
+      long messages, long bytes, boolean hasUnread, boolean soleHolder, boolean soleWitness) {
+    public static final Summary NONE = new Summary(0, 0, false, false, false);
   }
 
   /** All that mirrors the disk, and so is thrown away when a transaction fails. */
@@ -304,6 +306,7 @@ public final class Kept {
       loaded.posts.order.overtaken.save();
       changed |= loaded.posts.feeds.save();
       changed |= loaded.posts.arrivals.save();
+      changed |= loaded.posts.unheard.save();
       changed |= loaded.receipts.save();
     }
   }
@@ -322,7 +325,8 @@ public final class Kept {
                   posts.feeds.messages(),
                   posts.feeds.bytes(),
                   arrivals.lastUnread() > arrivals.read() || posts.order.isWaiting(),
-                  receipts.isSoleHolder()));
+                  receipts.isSoleHolder(),
+                  posts.unheard.isThere()));
     }
   }
 

@@ -21,6 +21,7 @@ public final class NoteKinds {
   static final int EXPIRED_KEY = 16;
   static final int EXPIRED_RIVAL = 50;
   static final int FORKS = 51;
+  static final int UNHEARD_EXPIRY = 55;
   static final int ENDED_KEY = 52;
   static final int SUCCESSOR = 17;
   // 18 was used until format 3.

@@ -39,6 +39,7 @@ final class Posts {
   final Amendments amendments;
   final Omissions omissions;
   final KeptGaps gaps;
+  final UnheardExpiry unheard;
   final ToldGaps toldGaps = new ToldGaps();
   final TimeOff timeOff;
   final Proofs proofs;
@@ -78,6 +79,7 @@ final class Posts {
     amendments = new Amendments(context, this);
     omissions = new Omissions(context.identity().name(), this, reach);
     gaps = new KeptGaps(this, reach);
+    unheard = new UnheardExpiry(this, reach);
     emptyFeeds = new EmptyFeeds(this, reach);
     order =
         new AuthorOrder(
@@ -433,6 +435,7 @@ final class Posts {
     destroy(attachments.takeOrphaned());
     nextUs = attachments.hasOrphans() ? nowUs : nextUs;
     gaps.advance();
+    nextUs = Math.min(nextUs, unheard.advance());
     return Math.min(Math.min(nextUs, emptyFeeds.advance()), Math.max(dueUs, sweepUs));
   }
 
@@ -455,8 +458,11 @@ final class Posts {
   private void destroy(List<PostStorage.Row> due) {
     for (PostStorage.Row row : due) {
       Feed feed = feeds.find(row.feed());
-      // The others may never have had it, and be waiting for word of it.
-      owesOffer |= feed != null && !feed.isFile() && feed.unshared.contains(row.seq());
+      if (feed != null && !feed.isFile() && feed.unshared.contains(row.seq())) {
+        // The others may never have had it, and be waiting for word of it.
+        owesOffer = true;
+        unheard.onExpired(feed);
+      }
       remove(row);
       if (feed != null) {
         Post post = HeldPost.of(feed, row).post();

@@ -8,8 +8,8 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes the node back into a group, as a visitor, while a kept message of its own is on no other
- * disk (H5).
+ * Takes the node back into a group, as a visitor, while a kept message of its own, or word of its
+ * expiry, is on no other disk (H5).
  */
 final class Carrier implements Outlet {
   /**
@@ -43,15 +43,15 @@ final class Carrier implements Outlet {
   }
 
   /** Returns when to look again. */
-  long advance(long nowUs, boolean isSoleHolder, boolean isMember) {
-    endUs = isSoleHolder || session == null ? NEVER : Math.min(endUs, nowUs + LINGER_US);
-    if (session != null && (wasPutOut || nowUs >= endUs || (!isSoleHolder && !mayHaveLeftOut()))) {
+  long advance(long nowUs, boolean hasCargo, boolean isMember) {
+    endUs = hasCargo || session == null ? NEVER : Math.min(endUs, nowUs + LINGER_US);
+    if (session != null && (wasPutOut || nowUs >= endUs || (!hasCargo && !mayHaveLeftOut()))) {
       endUs = NEVER;
       desk.disconnect(session);
       session = null;
     }
     dueUs =
-        isSoleHolder && !isMember && session == null && !desk.isStopping()
+        hasCargo && !isMember && session == null && !desk.isStopping()
             ? Math.min(dueUs, nowUs + DELAY_US)
             : NEVER;
     if (nowUs >= dueUs) {

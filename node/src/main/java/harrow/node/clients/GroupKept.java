@@ -254,7 +254,8 @@ final class GroupKept {
     long nextUs =
         Math.min(
             sends.dueUs(nowUs),
-            carrier.advance(nowUs, summary.soleHolder(), desk.tenure(group) != null));
+            carrier.advance(
+                nowUs, summary.soleHolder() || summary.soleWitness(), desk.tenure(group) != null));
     nextUs = Math.min(nextUs, acknowledgements.advance(nowUs));
     for (Inbox inbox :
         inboxes(client -> summary.hasUnread() || !client.consumerIn(group).isEmpty())) {

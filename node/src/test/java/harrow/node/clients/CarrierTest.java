@@ -9,10 +9,12 @@ import harrow.node.clients.Pair.Client;
 import harrow.node.store.InlineStore;
 import harrow.protocol.api.Payload;
 import harrow.store.Draft;
+import harrow.store.GapReason;
 import harrow.store.PostReader;
 import harrow.store.Replica;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
@@ -67,6 +69,31 @@ class CarrierTest {
     author.join();
     net.runFor(8 * SECOND);
     assertThat(replica("bo").read(0, Long.MAX_VALUE).values()).hasSize(1);
+  }
+
+  @Test
+  void itBringsWordOfAMessageThatExpiredBeforeAnybodyHadItAndThenGoes() {
+    Map.of("ana", net.ana, "bo", net.bo, "cy", cy).forEach(this::useDisk);
+    Client author = net.join(net.ana);
+    Client owed = net.join(cy);
+    owed.awaitMembers(2);
+    net.runFor(6 * SECOND);
+    net.cutOff.add(cy);
+    author.awaitMembers(1);
+    var report = new Request.Send(GROUP, "report", WORDS);
+    author
+        .ask(new Request.ForStore(new KeptRequest.Keep(report, 3, "", null)))
+        .await(Notice.Outcome.class);
+    author.leave();
+    net.runFor(9 * SECOND);
+    net.cutOff.clear();
+    for (int second = 0; second < 40; second++) {
+      net.runFor(SECOND);
+    }
+
+    assertThat(replica("cy").kept().reader().lacking())
+        .containsExactly(new PostReader.Gap(GapReason.EXPIRED, List.of("ana"), null));
+    assertThat(owed.all(Notice.View.class).getLast().view().members()).hasSize(1);
   }
 
   @AfterEach
