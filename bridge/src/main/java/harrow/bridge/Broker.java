@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -84,6 +85,11 @@ final class Broker {
     if (outboxes.get(clientId) instanceof Outbox outbox) {
       outbox.abandon(STOPPING);
     }
+  }
+
+  /** See {@link Lane#withdraw}. */
+  void withdraw(Set<CompletableFuture<Verdict>> verdicts, Verdict failure) {
+    lanes.withdraw(verdicts, failure);
   }
 
   private void onIdle(String clientId) {

@@ -49,6 +49,11 @@ final class FairQueue<T> {
     return first.item();
   }
 
+  /** In no particular order. */
+  List<T> copy() {
+    return queue.stream().map(Tagged::item).toList();
+  }
+
   boolean isEmpty() {
     return queue.isEmpty();
   }

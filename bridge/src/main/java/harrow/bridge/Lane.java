@@ -4,6 +4,7 @@ import static harrow.client.HarrowException.PASSING;
 
 import harrow.client.Event;
 import harrow.client.Outcome;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -22,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Each is handed to the node for the current view alone. When the next view comes, those that
  * the node has not delivered back never will be, so they are sent again ahead of all that waits.
  * Another side may have delivered the first copy, and knows the second by its {@link Envelope.Id}.
- * For one that has no id, see {@link Doubts}.
+ * For one that has no id, see {@link Doubts}. Within a view the node keeps their order, since none
+ * that would go again has a hold that runs out.
  */
 final class Lane {
   /** Overflow refuses the newest. */
@@ -47,6 +49,9 @@ final class Lane {
 
   private final NavigableMap<Long, Copy> unconfirmed = new TreeMap<>();
   private final NavigableMap<Long, Outgoing> toResend = new TreeMap<>();
+
+  /** By topic, the last value to have left, until it has its verdict. */
+  private final Map<String, Outgoing> lastValues = new HashMap<>();
 
   private Event.@Nullable View view;
   private CompletableFuture<Verdict> joining = CompletableFuture.completedFuture(Verdict.SUCCESS);
@@ -102,6 +107,14 @@ final class Lane {
     waiting.add(outgoing, bytes, outgoing.flows());
     var _ = join();
     advance();
+  }
+
+  /** Fails those with these verdicts that the node has never been given. */
+  void withdraw(Set<CompletableFuture<Verdict>> verdicts, Verdict failure) {
+    waiting.copy().stream()
+        .map(each -> each.verdict)
+        .filter(verdicts::contains)
+        .forEach(verdict -> verdict.complete(failure));
   }
 
   /** Whether nothing would be lost with it. */
@@ -217,7 +230,7 @@ final class Lane {
       while (view != null && !paused && window.hasRoom()) {
         var again = toResend.firstEntry();
         if (again == null && !waiting.isEmpty()) {
-          send(++lastNumber, waiting.remove(), view);
+          sendFirst(waiting.remove(), view);
         } else if (again != null && again.getValue().mayGoAgain(view)) {
           toResend.remove(again.getKey());
           send(again.getKey(), again.getValue(), view);
@@ -227,6 +240,17 @@ final class Lane {
       }
     } finally {
       advancing = false;
+    }
+  }
+
+  private void sendFirst(Outgoing outgoing, Event.View in) {
+    send(++lastNumber, outgoing, in);
+    if (outgoing.publication.retain() && !outgoing.verdict.isDone()) {
+      String topic = outgoing.publication.topic();
+      if (lastValues.put(topic, outgoing) instanceof Outgoing earlier) {
+        earlier.noteSuccessor(outgoing);
+      }
+      var _ = outgoing.verdict.thenRun(() -> lastValues.remove(topic, outgoing));
     }
   }
 

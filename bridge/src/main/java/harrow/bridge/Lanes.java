@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
@@ -35,6 +36,13 @@ final class Lanes {
 
   Set<String> undeliveredValues() {
     return byGroup.values().stream().flatMap(Lane::undeliveredValues).collect(Collectors.toSet());
+  }
+
+  /** See {@link Lane#withdraw}. */
+  void withdraw(Set<CompletableFuture<Verdict>> verdicts, Verdict failure) {
+    if (!verdicts.isEmpty()) {
+      List.copyOf(byGroup.values()).forEach(lane -> lane.withdraw(verdicts, failure));
+    }
   }
 
   void tick() {

@@ -25,6 +25,12 @@ final class Outgoing {
   /** What each counts for beside its payload, in a queue or at the node. */
   static final int OVERHEAD_BYTES = 512;
 
+  /**
+   * The longest hold that a node takes. If it gave one up for time, those behind it would go out
+   * before its second copy. So overload holds the publishers back instead.
+   */
+  private static final Duration PATIENCE = Duration.ofMillis(Integer.MAX_VALUE);
+
   /** A flow of its own, so that a topic cannot be mistaken for a client's id. */
   private record RetainedTopic(String topic) {}
 
@@ -42,6 +48,9 @@ final class Outgoing {
   private @Nullable Stamp stamp;
   private boolean awaitsDisk;
   private boolean kept;
+
+  /** The next value of its topic that the node was given. */
+  private @Nullable Outgoing successor;
 
   /**
    * @param claim the name under which its client has a will for this topic
@@ -88,6 +97,20 @@ final class Outgoing {
     return !awaitsDisk && doubts.areSettledFor(view);
   }
 
+  void noteSuccessor(Outgoing next) {
+    successor = next;
+  }
+
+  /** Whether the node may have stamped a later value of its topic. */
+  private boolean isOvertaken() {
+    for (Outgoing later = successor; later != null; later = later.successor) {
+      if (later.stamp != null || later.awaitsDisk) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Whether a second copy would be delivered as a new one, which its QoS forbids. */
   boolean mustNotRepeat() {
     return publication.qos() == 0 && Envelope.mayGoBare(publication);
@@ -116,6 +139,10 @@ final class Outgoing {
     if (first != null && stamp != null) {
       return Optional.of(
           new Attempt(first.payload(), groups.put(first.again(stamp).onlyInView(view), _ -> {})));
+    }
+    if (isOvertaken()) {
+      verdict.complete(Verdict.failure("the node may not have saved it, and has a later value"));
+      return Optional.empty();
     }
     int roomBytes =
         publication.retain() ? storeRoomBytes(publication.topic(), claim) : Payload.MAX_BYTES;
@@ -163,7 +190,8 @@ final class Outgoing {
   }
 
   private Send send(Payload payload, Publication left) {
-    Send send = Send.of(publication.group(), payload);
+    Send once = Send.of(publication.group(), payload);
+    Send send = publication.qos() == 0 ? once : once.holdingFor(PATIENCE);
     if (left.expiryS().isEmpty()) {
       return send;
     }
@@ -176,7 +204,7 @@ final class Outgoing {
 
   private CompletableFuture<Outcome> put(
       Groups groups, Payload payload, Publication going, String view) {
-    Put plain = Put.of(going.group(), going.topic(), payload);
+    Put plain = Put.of(going.group(), going.topic(), payload).holdingFor(PATIENCE);
     Put put =
         going.isEmpty()
             ? plain.clearing()

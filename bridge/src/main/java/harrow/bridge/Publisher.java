@@ -1,5 +1,7 @@
 package harrow.bridge;
 
+import static java.util.stream.Collectors.toSet;
+
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.handler.codec.mqtt.MqttProperties;
@@ -7,13 +9,17 @@ import io.netty.handler.codec.mqtt.MqttPublishMessage;
 import io.netty.handler.codec.mqtt.MqttReasonCodes;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.Disconnect;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.PubAck;
+import java.util.LinkedHashSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.zip.CRC32;
 
 /** Takes one connection's publications, and answers each once it is confirmed or has failed. */
 final class Publisher {
+  private static final Verdict BEHIND_A_REFUSAL = Verdict.failure("an earlier one was refused");
+
   private final Connection connection;
   private final Session session;
   private final Subscriber subscriber;
@@ -21,9 +27,14 @@ final class Publisher {
 
   /**
    * In MQTT 3.1.1 a refusal ends the connection, but only in its turn. The client then sends it
-   * again, so nothing that it publishes meanwhile may go ahead.
+   * again, so nothing that it has published since may go ahead.
    */
   private boolean refusing;
+
+  /** In MQTT 3.1.1, the verdicts that are awaited, in the order of their publications. */
+  private final Set<CompletableFuture<Verdict>> awaited = new LinkedHashSet<>();
+
+  private final RepeatedValues repeatedValues = new RepeatedValues();
 
   Publisher(Connection connection, Session session, Subscriber subscriber, Broker broker) {
     this.connection = connection;
@@ -65,12 +76,18 @@ final class Publisher {
     Consumer<Verdict> answer = verdict -> answer(publication.qos(), packetId, verdict);
     if (session.open.get(packetId) instanceof Session.Open first
         && first.content() == content
+        && !(again && publication.retain() && repeatedValues.precede(publication.topic(), packetId))
         && ((again && !session.repeating) || publication.qos() == 2)) {
       // A second copy gets the answer of the first (MQTT-4.3.3-10).
       broker.outbox(session.clientId).add(publication, first.verdict(), answer);
       return;
     }
     session.repeating = again && (session.repeating || publication.qos() == 1);
+    if (!again) {
+      repeatedValues.clear();
+    } else if (publication.retain()) {
+      repeatedValues.add(publication.topic(), packetId);
+    }
     var open = new Session.Open(content, new CompletableFuture<>());
     session.open.put(packetId, open);
     var _ =
@@ -92,16 +109,27 @@ final class Publisher {
 
   private CompletableFuture<Verdict> route(Publication publication, Consumer<Verdict> answer) {
     if (refusing && !broker.local().covers(publication.topic())) {
-      var refusal =
-          CompletableFuture.completedFuture(Verdict.failure("an earlier one was refused"));
+      var refusal = CompletableFuture.completedFuture(BEHIND_A_REFUSAL);
       broker.outbox(session.clientId).add(publication, refusal, answer);
       return refusal;
     }
     CompletableFuture<Verdict> verdict = broker.publish(session.clientId, publication, answer);
-    var _ =
-        verdict.thenAccept(
-            given -> refusing |= !given.succeeded() && !connection.greeting().isV5());
+    if (!connection.greeting().isV5()) {
+      awaited.add(verdict);
+      var _ = verdict.thenAccept(given -> onVerdict(verdict, given));
+    }
     return verdict;
+  }
+
+  private void onVerdict(CompletableFuture<Verdict> verdict, Verdict given) {
+    if (!given.succeeded() && awaited.contains(verdict)) {
+      refusing = true;
+      Set<CompletableFuture<Verdict>> later =
+          awaited.stream().dropWhile(each -> !each.equals(verdict)).skip(1).collect(toSet());
+      later.forEach(awaited::remove);
+      broker.withdraw(later, BEHIND_A_REFUSAL);
+    }
+    awaited.remove(verdict);
   }
 
   private void answer(int qos, int packetId, Verdict verdict) {

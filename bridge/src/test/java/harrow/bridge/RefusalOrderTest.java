@@ -1,0 +1,86 @@
+package harrow.bridge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.client.Outcome;
+import harrow.client.Put;
+import harrow.client.Stamp;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A client's publications keep their order when the node is slow, or turns one of them away. */
+class RefusalOrderTest extends Rig {
+  private boolean diskFails;
+
+  @Override
+  public CompletableFuture<Outcome> put(Put put, Consumer<Stamp> stored) {
+    return super.put(put, diskFails ? _ -> {} : stored);
+  }
+
+  private static String numbered(String first, int id) {
+    return packet(first, string("g/x") + "%04x".formatted(id) + hex("" + id));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"32", "33", "34", "35"})
+  void theNodeIsNeverAskedToGiveUpOneThatWouldGoAgain(String first) {
+    say(CONNECT_3 + numbered(first, 1));
+    Sent only = sent.getFirst();
+    assertThat(only.put() == null ? only.send().hold() : only.put().hold())
+        .isGreaterThan(Duration.ofDays(1));
+  }
+
+  @Test
+  void whatWaitsBehindARefusalDoesNotGoAheadOfItsSecondCopy() {
+    say(STORED);
+    for (int id = 1; id <= 1000; id++) {
+      say(numbered("34", id));
+    }
+    int atNode = sent.size();
+    assertThat(atNode).isLessThan(1000);
+    sent.getFirst().outcome().complete(new Outcome.Refused("too many sends are open"));
+    confirmAll();
+    assertThat(sent).hasSize(atNode);
+  }
+
+  @Test
+  void aRefusedValueThatItsClientSendsAgainIsFollowedByItsLaterOnes() {
+    diskFails = true;
+    say(STORED + numbered("35", 1));
+    diskFails = false;
+    say(numbered("35", 2));
+    sent.getFirst().outcome().complete(new Outcome.Refused("the disk is full"));
+    confirmAll();
+    connect(STORED + numbered("3d", 1) + numbered("3d", 2));
+    confirmAll();
+    assertThat(requests).containsExactly("1", "2", "1", "2");
+    assertThat(heard()).isEqualTo("50020001" + "50020002");
+  }
+
+  @Test
+  void aValueInDoubtIsNotStampedAfterALaterOne() {
+    diskFails = true;
+    say(STORED + numbered("33", 1));
+    diskFails = false;
+    say(numbered("33", 2));
+    sent.getFirst().outcome().complete(new Outcome.Unknown());
+    confirmAll();
+    pass(Broker.TICK_MS);
+    assertThat(requests).containsExactly("1", "2");
+    assertThat(heard()).as("acknowledgements").isEmpty();
+  }
+
+  @Test
+  void valuesThatAreAllInDoubtGoAgainInOrder() {
+    diskFails = true;
+    say(STORED + numbered("33", 1) + numbered("33", 2));
+    sent.get(0).outcome().complete(new Outcome.Unknown());
+    sent.get(1).outcome().complete(new Outcome.Unknown());
+    pass(Broker.TICK_MS);
+    assertThat(requests).containsExactly("1", "2", "1", "2");
+  }
+}
