@@ -4,6 +4,7 @@ import harrow.client.KeptMessage;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +59,12 @@ final class Postponed {
   /** Those of which it is known. An earlier run's are found to have expired when they are read. */
   private final Map<String, Long> expiresAtMs = new HashMap<>();
 
+  /** For how long the nodes keep those that wait or are lacking, where that is known. */
+  private final Map<String, Long> keptUntilMs = new HashMap<>();
+
+  /** The places up to this are those of an earlier run's. */
+  private long inheritedPlaces;
+
   /** Nothing here expires before it. */
   private long soonestMs = Dated.NEVER;
 
@@ -70,7 +77,7 @@ final class Postponed {
   boolean add(String group, String id, Optional<Dated> message) {
     boolean hasRoom = count < MOST;
     if (hasRoom) {
-      restore(group, id);
+      enter(group, id);
       message.ifPresent(held -> hold(id, held));
     }
     return hasRoom;
@@ -113,10 +120,28 @@ final class Postponed {
 
   /** Takes one that had room in an earlier run, here or in the inbox. */
   void restore(String group, String id) {
+    enter(group, id);
+    inheritedPlaces = places;
+  }
+
+  /** Whether an earlier run left it, so that nothing is known of its key or its time. */
+  boolean isInherited(String group, String id) {
+    return byGroup.get(group) instanceof Line line
+        && line.ids.getOrDefault(id, Long.MAX_VALUE) <= inheritedPlaces;
+  }
+
+  private void enter(String group, String id) {
     Line line =
         byGroup.computeIfAbsent(group, _ -> new Line(new LinkedHashMap<>(), new TreeMap<>()));
     if (line.ids.putIfAbsent(id, ++places) == null) {
       count++;
+    }
+  }
+
+  /** Remembers for how long a message that waits here may yet reach the disk. */
+  void noteKeptUntil(KeptMessage message, long untilMs) {
+    if (of(message.group()).contains(message.id())) {
+      keptUntilMs.put(message.id(), untilMs);
     }
   }
 
@@ -178,8 +203,8 @@ final class Postponed {
     }
     count--;
     expiresAtMs.remove(id);
-    if (slots.remove(id) instanceof Slot slot) {
-      keyed.computeIfPresent(slot, (_, last) -> last.id.equals(id) ? null : last);
+    if (!lacking.containsKey(id)) {
+      forget(id);
     }
     bytesAtHand -= atHand.remove(id) instanceof Dated held ? held.publication().packetBytes(1) : 0;
     if (line.ids.isEmpty()) {
@@ -194,19 +219,58 @@ final class Postponed {
     return freed;
   }
 
+  private void forget(String id) {
+    keptUntilMs.remove(id);
+    if (slots.remove(id) instanceof Slot slot) {
+      keyed.computeIfPresent(slot, (_, last) -> last.id.equals(id) ? null : last);
+    }
+  }
+
   /** The disk lacks it. Returns whether that is news. */
-  boolean noteLacking(String group, String id) {
+  boolean noteLacking(String group, String id, long nowMs) {
+    if (!lacking.containsKey(id)) {
+      keptUntilMs.computeIfPresent(
+          id, (_, untilMs) -> untilMs > nowMs && lacking.size() < MOST ? untilMs : null);
+    }
     return lacking.size() >= MOST || lacking.put(id, group) == null;
   }
 
-  void onFound(String id) {
-    lacking.remove(id);
+  /** Whether one that the disk lacks is still kept by others, so that the node will fetch it. */
+  boolean mayYetCome(String id) {
+    return keptUntilMs.containsKey(id);
   }
 
-  /** Postpones again those that the disks of these groups lacked, and gives the others up. */
-  void seekAgain(Set<String> groups) {
-    lacking.values().retainAll(groups);
-    lacking.forEach((id, group) -> add(group, id, Optional.empty()));
+  /** It has been found, replaced or given up. */
+  void stopSeeking(String id) {
+    lacking.remove(id);
+    forget(id);
+  }
+
+  /** The disk has it now. */
+  void onArrived(String id) {
+    if (lacking.get(id) instanceof String group) {
+      var _ = add(group, id, Optional.empty());
+    }
+  }
+
+  /**
+   * Postpones again those that the disks of these groups lacked, and gives up the others that
+   * cannot come. Returns the groups in which one has expired while it was awaited.
+   */
+  Set<String> seekAgain(Set<String> groups, long nowMs) {
+    Set<String> lost = new HashSet<>();
+    new LinkedHashMap<>(lacking)
+        .forEach((id, group) -> {
+          if (keptUntilMs.getOrDefault(id, Dated.NEVER) <= nowMs) {
+            lost.add(group);
+            stopSeeking(id);
+          } else if (groups.contains(group)) {
+            var _ = add(group, id, Optional.empty());
+          } else if (!mayYetCome(id)) {
+            stopSeeking(id);
+          }
+        });
+    return lost;
   }
 
   Optional<Dated> atHand(String id) {
@@ -223,7 +287,7 @@ final class Postponed {
   }
 
   long bytes() {
-    return (long) ENTRY_BYTES * (count + expiresAtMs.size())
+    return (long) ENTRY_BYTES * (count + expiresAtMs.size() + keptUntilMs.size())
         + (long) SLOT_BYTES * slots.size()
         + followerBytes;
   }

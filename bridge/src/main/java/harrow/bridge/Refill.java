@@ -22,7 +22,9 @@ final class Refill {
   private final Groups groups;
   private final Sessions sessions;
   private final LongSupplier clock;
-  private final Set<String> reading = new HashSet<>();
+
+  /** By group, the sessions for which its log is being read, with the ids that each still seeks. */
+  private final Map<String, Map<Session, Set<String>>> reading = new HashMap<>();
 
   /** By group, since when a log that is wanted has given nothing. */
   private final Map<String, Long> silentSinceMs = new HashMap<>();
@@ -38,6 +40,13 @@ final class Refill {
       doubtedUntilMs.put(failed.group(), Long.MAX_VALUE);
     } else if (event instanceof KeptEvent.UpToDate sound) {
       doubtedUntilMs.replace(sound.group(), Long.MAX_VALUE, clock.getAsLong() + CATCH_UP_MS);
+    } else if (event instanceof KeptEvent.Arrived(KeptMessage message, _)) {
+      // A reading that is under way may have passed its place.
+      reading
+          .getOrDefault(message.group(), Map.of())
+          .values()
+          .forEach(ids -> ids.remove(message.id()));
+      sessions.all().forEach(session -> session.postponed.onArrived(message.id()));
     }
   }
 
@@ -46,12 +55,13 @@ final class Refill {
     if (nowMs >= seekAtMs) {
       seekAtMs = nowMs + SEEK_MS;
       doubtedUntilMs.values().removeIf(untilMs -> untilMs < nowMs);
-      sessions.all().forEach(session -> session.postponed.seekAgain(doubtedUntilMs.keySet()));
+      sessions.all().forEach(session -> session.seekAgain(doubtedUntilMs.keySet(), nowMs));
     }
     sessions.all().stream()
         .filter(session -> !session.inbox.isBehind())
         .flatMap(session -> session.postponed.groups().stream())
-        .filter(reading::add)
+        .filter(group -> !reading.containsKey(group))
+        .distinct()
         .toList()
         .forEach(this::read);
     Map.copyOf(silentSinceMs)
@@ -79,6 +89,7 @@ final class Refill {
 
   private void read(String group) {
     Map<Session, Set<String>> takers = takersOf(group);
+    reading.put(group, takers);
     silentSinceMs.putIfAbsent(group, clock.getAsLong());
     var _ =
         groups

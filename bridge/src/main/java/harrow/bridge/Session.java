@@ -159,7 +159,10 @@ final class Session {
 
   /** It takes the place of any that it replaces, which the log would no longer put before it. */
   void onKeyed(KeptMessage offered) {
-    postponed.replacedBy(offered).ifPresent(id -> endPostponement(offered.group(), id));
+    if (postponed.replacedBy(offered).orElse(null) instanceof String id) {
+      postponed.stopSeeking(id);
+      endPostponement(offered.group(), id);
+    }
     postponed.noteKey(offered);
   }
 
@@ -199,7 +202,7 @@ final class Session {
       return false;
     }
     offer(publication, (qos, retain) -> inbox.add(publication, qos, retain, Optional.of(id)));
-    postponed.onFound(id);
+    postponed.stopSeeking(id);
     endPostponement(publication.group(), id);
     return true;
   }
@@ -216,13 +219,31 @@ final class Session {
           || (left.isPresent() && !refill(new Dated(left.get(), nowMs), id))) {
         break;
       }
-      lost |= held.isEmpty() && postponed.noteLacking(group, id);
+      // The restart's own gap covers an earlier run's, which may just as well have been replaced.
+      if (held.isEmpty()
+          && postponed.noteLacking(group, id, nowMs)
+          && !postponed.isInherited(group, id)) {
+        if (postponed.mayYetCome(id)) {
+          inbox.noteGap(group, "pending");
+        } else {
+          lost = true;
+        }
+      }
       endPostponement(group, id);
     }
     if (lost) {
-      inbox.noteGap(group, "expired");
-      overflow();
+      onExpiredUnread(group);
     }
+  }
+
+  /** See {@link Postponed#seekAgain}. */
+  void seekAgain(Set<String> groups, long nowMs) {
+    postponed.seekAgain(groups, nowMs).forEach(this::onExpiredUnread);
+  }
+
+  private void onExpiredUnread(String group) {
+    inbox.noteGap(group, "expired");
+    overflow();
   }
 
   private void endPostponement(String group, String id) {

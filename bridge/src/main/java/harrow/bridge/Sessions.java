@@ -127,6 +127,8 @@ final class Sessions {
 
   void offerKept(Publication publication, KeptMessage kept) {
     offerKept(publication, kept.id());
+    long untilMs = broker.nowMs() + kept.expiresIn().toMillis();
+    all().forEach(session -> session.postponed.noteKeptUntil(kept, untilMs));
     if (kept.key().isPresent() && kept.proved()) {
       all().forEach(session -> session.onKeyed(kept));
     }

@@ -133,6 +133,46 @@ class FullSessionTest extends Rig {
     assertThat(connect(STORED).replace("2020", "")).contains(hex("order"));
   }
 
+  @Test
+  void oneThatTheDiskSkippedComesOnceTheNodeHasFetchedIt() {
+    KeptMessage skipped = drainWithoutOneThatWasHeard();
+    pass(900_000);
+    disk.add(skipped);
+    broker.onFollowed(new KeptEvent.Arrived(skipped, "1"));
+    pass(1);
+    assertThat(heard()).containsOnlyOnce(hex("order"));
+  }
+
+  @Test
+  void andIsALossOnlyOnceItHasExpired() {
+    drainWithoutOneThatWasHeard();
+    pass(3_000_000);
+    assertThat(channel.isOpen()).isTrue();
+    say("c000");
+    pass(700_000);
+    assertThat(connect(STORED)).startsWith(ACCEPTED);
+  }
+
+  private KeptMessage drainWithoutOneThatWasHeard() {
+    say(STORED + "8206 0001 000167 01 e000");
+    fill();
+    KeptMessage skipped = kept("b.340", new Payload.Text("order"), true, Duration.ofHours(1));
+    broker.on(new KeptEvent.Live(message(OTHER, skipped.payload()), skipped));
+    assertThat(readAll(340, _ -> {})).doesNotContain(hex("order"));
+    return skipped;
+  }
+
+  @Test
+  void oneThatIsGoneAfterARestartMayHaveBeenReplacedAndIsNotCalledExpired() {
+    say(FOR_A_MINUTE + "8207 0001 00 000167 01 e000");
+    Session session = broker.sessions().all().getFirst();
+    session.postponed.restore("g", "b.1");
+    connect(FOR_A_MINUTE);
+    pass(1);
+    deliver("next");
+    assertThat(heard()).endsWith(hex("next")).doesNotContain(hex("expired"));
+  }
+
   private void put(String stamp, Payload payload) {
     var value = new Value("g", "g", new Stamp(stamp), "b", false, payload, Optional.empty());
     broker.on(new StoreEvent.Live(message(OTHER, payload), value));
