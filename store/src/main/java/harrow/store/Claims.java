@@ -83,9 +83,45 @@ public final class Claims {
     long timeUs = records.timeAfter(replaced);
     Content content = new Content(RecordKind.CLAIM, timeUs, draftOf(name), name, timeUs);
     Stamp stamp = records.write(content, replaced).record().stamp();
-    save(id, new Note(name, stamp, will, 0));
+    Note note = new Note(name, stamp, will, 0);
+    save(id, note);
+    makeReady(id, note);
     announce.run();
     return stamp;
+  }
+
+  /** The wills of these claims, for use while the disk hangs. */
+  public ReadyWills ready() {
+    return records.wills;
+  }
+
+  private void makeReady(long id, Note note) {
+    if (!(note.will instanceof Will will)) {
+      return;
+    }
+    Draft draft = will.draft();
+    boolean keyed = !draft.key().isEmpty();
+    Versions versions = keyed ? records.values.of(draft.key()) : new Versions(List.of());
+    Held held = versions.top();
+    if (isSuperseded(note) || showsLaterClaim(held, note)) {
+      records.wills.remove(id);
+      return;
+    }
+    Ancestry seen =
+        keyed
+            ? records.values.ancestryOf(note.content(RecordKind.VALUE, 0, draft), versions)
+            : null;
+    records.wills.add(
+        id,
+        note.name,
+        note.stamp.timeUs(),
+        will,
+        held == null ? 0 : held.record().stamp().timeUs(),
+        timeUs ->
+            records
+                .signAt(0, note.content(RecordKind.VALUE, timeUs, draft), seen)
+                .toLive(0)
+                .toPayload());
   }
 
   void noteUnheard() {
@@ -95,8 +131,10 @@ public final class Claims {
   /** Writes a claim again if its note is older, or gone as from a damaged or replaced file. */
   public void restore(long id, String name, Stamp stamp, @Nullable Will will) {
     if (!(note(id) instanceof Note held) || held.stamp.timeUs() < stamp.timeUs()) {
-      save(id, new Note(name, stamp, will, 0));
+      Note note = new Note(name, stamp, will, 0);
+      save(id, note);
       renew(id);
+      makeReady(id, note);
     }
   }
 
@@ -157,6 +195,7 @@ public final class Claims {
         || records.shelf.hasEnded(id)) {
       return Optional.empty();
     }
+    makeReady(id, note);
     Draft draft = will.draft();
     if (draft.key().isEmpty()) {
       return Optional.of(new Firing(draft.payload(), will.priority(), draft.expires(), 0));
@@ -167,7 +206,12 @@ public final class Claims {
       return Optional.empty();
     }
     long earlierUs = note.firedUs != 0 ? note.firedUs : unsavedUs;
+    // One that went out while the disk hung must still follow the puts that were waiting for it.
+    if (earlierUs == 0 && !isOwnSince(held, records.wills.firedUs(id))) {
+      earlierUs = records.wills.firedUs(id);
+    }
     long timeUs = earlierUs != 0 ? earlierUs : justAfter(note, held);
+    records.wills.onFired(id, timeUs);
     Held fired =
         records.values.findOwn(versions, earlierUs, draft) instanceof Held saved
             ? saved
@@ -184,11 +228,18 @@ public final class Claims {
             fired.toLive(records.nowUs()).toPayload(), will.priority(), draft.expires(), timeUs));
   }
 
+  private boolean isOwnSince(@Nullable Held held, long timeUs) {
+    return held != null
+        && records.hasOwnKey(held.author())
+        && held.record().stamp().timeUs() > timeUs;
+  }
+
   /**
    * Ends a claim for good. One with a will is followed by a claim that is just later, so that the
    * group voids that will if an old copy of this disk brings its note back.
    */
   public void discard(long id) {
+    records.wills.remove(id);
     if (note(id) instanceof Note note
         && note.will != null
         && !isSuperseded(note)

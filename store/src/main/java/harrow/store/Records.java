@@ -20,6 +20,7 @@ final class Records {
   final KnownRevocations revocations = new KnownRevocations(this);
 
   final Successors successors = new Successors(this);
+  final ReadyWills wills = new ReadyWills();
   final Room room;
   final Values values;
   final Format3Values format3 = new Format3Values(this);
@@ -146,8 +147,13 @@ final class Records {
     if (isRevoked()) {
       throw new Refusal("this device has been revoked");
     }
+    return signAt(nowUs(), content, ancestry);
+  }
+
+  /** It does not use the storage, so any thread may call it. */
+  Held signAt(long bornUs, Content content, @Nullable Ancestry ancestry) {
     return new Held(
-        SignedRecord.sign(context.identity(), group, content, ancestry), self(), nowUs());
+        SignedRecord.sign(context.identity(), group, content, ancestry), self(), bornUs);
   }
 
   /** Signs the clearing that frees the room of this device's own value. */
@@ -209,6 +215,7 @@ final class Records {
   void store(Held held) {
     savedClock.load();
     changed = true;
+    wills.onRecord(held.record().content());
     shelf.put(slotOf(held), held);
     savedClock.save();
   }

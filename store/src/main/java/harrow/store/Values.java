@@ -69,11 +69,14 @@ final class Values {
 
   /** Signs a value that has seen those. Its stamp does not depend on them. */
   Held sign(Content content, Versions held) {
+    return records.sign(content, ancestryOf(content, held));
+  }
+
+  Ancestry ancestryOf(Content content, Versions held) {
     int room =
         Payload.MAX_BYTES - LIVE_OVERHEAD_BYTES - records.self().encode().length - content.bytes();
     int maxEntries = Math.clamp(room / Ancestry.ENTRY_BYTES, 0, Ancestry.MAX_ENTRIES);
-    return records.sign(
-        content, held.ancestryFor(records.shelf.writer(), records.self(), maxEntries));
+    return held.ancestryFor(records.shelf.writer(), records.self(), maxEntries);
   }
 
   /**

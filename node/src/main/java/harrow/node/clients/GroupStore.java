@@ -116,6 +116,7 @@ final class GroupStore {
 
   void onLive(LiveRecord record) {
     seenUs = Math.max(seenUs, record.record().stamp().timeUs());
+    wills.onLive(record);
     missedLive |=
         !desk.jobs.offer(group, record.record().weight(), replica -> replica.onLive(record));
   }

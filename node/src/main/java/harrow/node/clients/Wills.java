@@ -4,10 +4,13 @@ import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.station.Agenda.SECOND;
 
+import harrow.node.clients.Ending.Release;
 import harrow.protocol.api.Priority;
 import harrow.protocol.api.Result;
 import harrow.protocol.api.Send;
 import harrow.store.Claims;
+import harrow.store.LiveRecord;
+import harrow.store.ReadyWills;
 import harrow.store.Replica;
 import harrow.store.Stamp;
 import harrow.store.Will;
@@ -35,8 +38,8 @@ import org.jspecify.annotations.Nullable;
 final class Wills implements Outlet {
   private static final long RETRY_US = SECOND;
 
-  /** A will is held no longer than this before the node looks again for a later claim. */
-  private static final long HOLD_MS = 5_000;
+  /** A will keeps its place however long the line is, and is retracted if it becomes void. */
+  private static final long HOLD_MS = Integer.MAX_VALUE;
 
   /** A restarted node that knows of no other device still waits as long as a heal may take. */
   private static final long AWAIT_COMPANY_US = 10 * SECOND;
@@ -51,45 +54,6 @@ final class Wills implements Outlet {
   /** The memory that a claim takes besides its will. */
   private static final int CLAIM_BYTES = 256;
 
-  /** A client has fired a will, and its later requests wait for the answer to that. */
-  private static final class Release {
-    final Session owner;
-    Runnable answer = () -> {};
-    boolean awaitsWill;
-
-    Release(Session owner) {
-      this.owner = owner;
-    }
-  }
-
-  /** A claim that has ended, and is still on the disk. */
-  private static final class Ending {
-    final long id;
-    final int bytes;
-    final Consumer<Claims> restore;
-    boolean fire;
-    boolean keyed;
-    long retryUs = NEVER;
-
-    /** The time in its will's stamp, which a failed transaction does not keep. */
-    long firedUs;
-
-    /** It ends once its will is both confirmed and, if that has a key, on this disk. */
-    boolean confirmed;
-
-    boolean stored;
-
-    /** It is null unless a client waits for its will's first attempt to be made. */
-    @Nullable Release release;
-
-    Ending(long id, int bytes, boolean fire, Consumer<Claims> restore) {
-      this.restore = restore;
-      this.id = id;
-      this.bytes = bytes;
-      this.fire = fire;
-    }
-  }
-
   private final StoreDesk desk;
   private final String group;
 
@@ -100,6 +64,11 @@ final class Wills implements Outlet {
   private final Map<Long, Ending> endings = new HashMap<>();
   private final Queue<Ending> retries = new ArrayDeque<>();
   private final Queue<Notice.Outcome> outcomes = new ArrayDeque<>();
+
+  /** The store's thread sets it. */
+  private volatile ReadyWills ready = new ReadyWills();
+
+  private long reviewUs = NEVER;
   private List<Long> inherited = List.of();
   private long aloneUntilUs;
   private long lookUs = NEVER;
@@ -227,6 +196,11 @@ final class Wills implements Outlet {
     }
   }
 
+  /** A disk that hangs will not see it in time. */
+  void onLive(LiveRecord record) {
+    ready.onRecord(record.record().content());
+  }
+
   /** Fires the wills of the clients that are gone. */
   void endClaimsOf(Predicate<Session> gone) {
     if (owners.removeIf(gone)) {
@@ -277,6 +251,8 @@ final class Wills implements Outlet {
     }
     if (ending.fire) {
       long firedUs = ending.firedUs;
+      ending.atDisk = true;
+      reviewSoon();
       write(
           claims -> {
             ending.restore.accept(claims);
@@ -289,6 +265,7 @@ final class Wills implements Outlet {
               release.answer.run();
             }
           });
+      fireIfDiskHangs(ending);
       return;
     }
     write(
@@ -310,39 +287,90 @@ final class Wills implements Outlet {
    * A will that a full disk could not take is sent all the same, and the other members store it.
    */
   private void onFired(Ending ending, Store.Answer<Optional<Claims.Firing>> answer) {
+    ending.atDisk = false;
     if (ending.fire && answer.value() != null && answer.value().isPresent()) {
       Claims.Firing firing = answer.value().get();
       ending.firedUs = firing.timeUs();
       ending.keyed = firing.payload().stored();
       ending.stored = !ending.keyed || answer.reason() == null;
-      if (ending.confirmed) {
+      if (ending.confirmed || ending.isOut) {
         desk.jobs.tell(group, Replica::announce);
+      }
+      if (ending.confirmed) {
         onConfirmed(ending);
-      } else {
-        send(ending, firing);
+      } else if (!ending.isOut) {
+        send(ending, firing, ending.keyed);
       }
     } else if (answer.reason() == null || answer.refused()) {
       ending.fire = false;
-      attempt(ending);
-    } else {
+      if (!ending.isOut) {
+        attempt(ending);
+      }
+    } else if (!ending.isOut) {
       retry(ending);
     }
   }
 
-  private void send(Ending ending, Claims.Firing firing) {
-    // A value has its stamp, so at a stop it may overtake a backlog without changing any result.
-    Priority priority = desk.isStopping() && ending.keyed ? Priority.URGENT : firing.priority();
-    OptionalLong dateMs =
-        firing.dated() ? OptionalLong.of(desk.nowUs() / MS) : OptionalLong.empty();
+  /** Looks at the wills that wait for the disk or for their turn. */
+  private void review() {
+    reviewUs = NEVER;
+    for (Ending ending : List.copyOf(endings.values())) {
+      if (ending.send instanceof Send held
+          && (!ending.fire || ready.isVoid(ending.id) || isHurried(ending, held.priority()))) {
+        desk.retract(group, held.token());
+      } else {
+        fireIfDiskHangs(ending);
+      }
+      if (ending.isOut || ending.atDisk) {
+        reviewSoon();
+      }
+    }
+  }
+
+  private void reviewSoon() {
+    reviewUs = Math.min(reviewUs, desk.nowUs() + RETRY_US);
+  }
+
+  private void fireIfDiskHangs(Ending ending) {
+    if (ending.fire
+        && ending.atDisk
+        && !ending.isOut
+        && !ending.confirmed
+        && !barred
+        && desk.isDiskOverdue()
+        && ready.fire(ending.id).orElse(null) instanceof Claims.Firing firing) {
+      ending.keyed = firing.payload().stored();
+      send(ending, firing, false);
+    }
+  }
+
+  /** A value has its stamp, so at a stop it may overtake a backlog without changing any result. */
+  private boolean isHurried(Ending ending, Priority priority) {
+    return desk.isStopping() && ending.keyed && priority != Priority.URGENT;
+  }
+
+  /**
+   * @param hasAge whether its message says itself how long ago it was fired
+   */
+  private void send(Ending ending, Claims.Firing firing, boolean hasAge) {
+    Priority priority = isHurried(ending, firing.priority()) ? Priority.URGENT : firing.priority();
+    ending.firstSentUs = Math.min(ending.firstSentUs, desk.nowUs());
+    long dateUs = hasAge ? desk.nowUs() : ending.firstSentUs;
+    OptionalLong dateMs = firing.dated() ? OptionalLong.of(dateUs / MS) : OptionalLong.empty();
     String ref = Long.toString(ending.id);
     Session sender = join();
     var request = new Request.Send(group, ref, firing.payload(), HOLD_MS, 0, priority, "", dateMs);
-    if (!(ending.release instanceof Release release)
-        || !desk.switchboard.holds(release.owner, group)) {
-      desk.ask(sender, request);
-    } else if (desk.switchboard.admit(sender, request) instanceof Send send) {
+    ending.isOut = true;
+    reviewSoon();
+    if (desk.switchboard.admit(sender, request) instanceof Send send) {
+      ending.send = send;
       // It takes its turn among its client's sends, and its outcome still comes here.
-      desk.dispatch(sender, group, send.inTurnOf(release.owner.id));
+      desk.dispatch(
+          sender,
+          group,
+          ending.release instanceof Release release && desk.switchboard.holds(release.owner, group)
+              ? send.inTurnOf(release.owner.id)
+              : send);
     }
   }
 
@@ -359,6 +387,9 @@ final class Wills implements Outlet {
     }
     while (retries.peek() instanceof Ending first && first.retryUs <= nowUs) {
       attempt(retries.remove());
+    }
+    if (nowUs >= reviewUs) {
+      review();
     }
     if (nowUs >= lookUs && !barred) {
       fireInheritedOnceInStep(nowUs < aloneUntilUs);
@@ -391,13 +422,21 @@ final class Wills implements Outlet {
     }
     long nextUs =
         Math.min(
-            Math.min(barred ? rejoinUs : lookUs, renewUs),
+            Math.min(barred ? rejoinUs : lookUs, Math.min(renewUs, reviewUs)),
             lingerUntilUs > nowUs ? lingerUntilUs : NEVER);
     return retries.peek() instanceof Ending first ? Math.min(nextUs, first.retryUs) : nextUs;
   }
 
   private void onOutcome(Ending ending, Result result) {
-    if (result instanceof Result.Stable || result instanceof Result.Partial) {
+    ending.isOut = false;
+    ending.send = null;
+    boolean confirmed = result instanceof Result.Stable || result instanceof Result.Partial;
+    if (ending.atDisk) {
+      // The store's answer takes it from here, or else the next review.
+      ending.confirmed = confirmed;
+    } else if (!ending.fire) {
+      attempt(ending);
+    } else if (confirmed) {
       onConfirmed(ending);
     } else {
       desk.jobs.tell(group, Replica::announce);
@@ -450,7 +489,13 @@ final class Wills implements Outlet {
   }
 
   private <T> void write(Function<Claims, T> work, Consumer<Store.Answer<T>> done) {
-    desk.jobs.write(group, replica -> work.apply(replica.claims()), done);
+    desk.jobs.write(
+        group,
+        replica -> {
+          ready = replica.claims().ready();
+          return work.apply(replica.claims());
+        },
+        done);
   }
 
   /** Whether every claim that has ended is off the disk. */

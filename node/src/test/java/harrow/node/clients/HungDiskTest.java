@@ -17,6 +17,7 @@ import harrow.protocol.api.Priority;
 import harrow.store.Draft;
 import harrow.store.Had;
 import harrow.store.Limits;
+import harrow.store.LiveRecord;
 import harrow.store.PostReader;
 import harrow.store.Replicas;
 import harrow.store.Unread;
@@ -258,6 +259,66 @@ class HungDiskTest {
     assertThat(witness.all(Notice.Message.class))
         .map(each -> new String(each.message().payload().bytes(), UTF_8))
         .containsExactly("kept");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"''", "pump"})
+  void aWillGoesOutAllTheSameAndOnlyOnce(String key) {
+    Client witness = claimAndHang(key);
+    ana.leave();
+    pair.runFor(9 * SECOND);
+    assertThat(witness.all(Notice.Message.class)).hasSize(2);
+
+    hangs = false;
+    pair.runFor(9 * SECOND);
+    assertThat(witness.all(Notice.Message.class)).hasSize(2);
+    assertThat(replicas.of(GROUP).claims().ids()).isEmpty();
+    assertThat(replicas.of(GROUP).read(0, Long.MAX_VALUE).values())
+        .map(value -> value.record().stamp())
+        .isEqualTo(
+            witness.all(Notice.Message.class).stream()
+                .map(each -> each.message().payload())
+                .filter(Payload::stored)
+                .map(payload -> LiveRecord.of(payload).record().stamp())
+                .toList());
+  }
+
+  @Test
+  void andStillReplacesWhatItsClientHadLeftAtTheDisk() {
+    claimAndHang("pump");
+    put("other", 30_000);
+    put("pump", 30_000);
+    pair.runFor(SECOND);
+    ana.leave();
+    pair.runFor(9 * SECOND);
+    hangs = false;
+    pair.runFor(9 * SECOND);
+    assertThat(replicas.of(GROUP).read(0, Long.MAX_VALUE).values())
+        .filteredOn(value -> value.record().draft().key().equals("pump"))
+        .map(value -> new String(value.record().draft().payload().bytes(), UTF_8))
+        .containsExactly("dead");
+  }
+
+  @Test
+  void butNotOverALaterClaimThatTheDiskHadTaken() {
+    hangs = false;
+    Client witness = pair.join(pair.ana);
+    replicas.transact(() -> replicas.of(GROUP).claims().claim(7, "early", null));
+    hangs = true;
+    ana.leave();
+    waitOutTheDefaultHold();
+    assertThat(witness.all(Notice.Message.class)).isEmpty();
+  }
+
+  /** The will of the claim "early" will fire too. */
+  private Client claimAndHang(String key) {
+    hangs = false;
+    Will will = new Will(new Draft(key, text("dead"), false, Draft.FOR_EVER), Priority.NORMAL);
+    ask(new StoreRequest.Claim(GROUP, "pump", "pump", will));
+    Client witness = pair.join(pair.ana);
+    pair.runFor(SECOND);
+    hangs = true;
+    return witness;
   }
 
   @Test

@@ -37,6 +37,7 @@ class WillRetryTest implements Outlet, Effects {
   private final Identity identity =
       CertificateAuthority.create(entropy).issue("ana", List.of(GROUP), entropy);
   private final List<Send> kept = new ArrayList<>();
+  private final List<Long> retracted = new ArrayList<>();
   private final List<Event> delivered = new ArrayList<>();
   private final Switchboard node = new Switchboard(this::start);
   private Consumer<Event> events;
@@ -76,6 +77,19 @@ class WillRetryTest implements Outlet, Effects {
     runFor(60 * SECOND);
 
     assertThat(delivered).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "truck"})
+  void oneThatIsHeldKeepsItsPlaceUntilItsClientIsBack(String key) {
+    die(claim(key));
+    runFor(60 * SECOND);
+    assertThat(kept).singleElement().matches(send -> send.holdMs() > 24 * 3600 * 1000);
+    assertThat(retracted).isEmpty();
+
+    claim(key);
+    runFor(2 * SECOND);
+    assertThat(retracted).contains(kept.getFirst().token());
   }
 
   @Test
@@ -123,9 +137,11 @@ class WillRetryTest implements Outlet, Effects {
             Protocol.class.getClassLoader(),
             new Class<?>[] {Protocol.class},
             (_, method, given) ->
-                keeping && method.getName().equals("send")
-                    ? kept.add((Send) given[2])
-                    : method.invoke(engine, given));
+                switch (keeping ? method.getName() : "") {
+                  case "send" -> kept.add((Send) given[2]);
+                  case "retract" -> retracted.add((Long) given[2]);
+                  default -> method.invoke(engine, given);
+                });
   }
 
   @Override
