@@ -92,6 +92,11 @@ final class Broker {
     lanes.withdraw(verdicts, failure);
   }
 
+  /** See {@link Lane#giveUpOnDisk}. */
+  void giveUpOnDisk(String clientId) {
+    lanes.giveUpOnDisk(clientId);
+  }
+
   private void onIdle(String clientId) {
     if (!connections.containsKey(clientId) && !hasUnanswered(clientId)) {
       outboxes.remove(clientId);

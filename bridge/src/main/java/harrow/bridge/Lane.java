@@ -117,6 +117,19 @@ final class Lane {
         .forEach(verdict -> verdict.complete(failure));
   }
 
+  /** Fails that client's publications if the first of them has long awaited the disk. */
+  void giveUpOnDisk(String clientId) {
+    NavigableMap<Long, Outgoing> left = new TreeMap<>(toResend);
+    undelivered.forEach((number, copy) -> left.put(number, copy.outgoing()));
+    left.values().removeIf(each -> !each.clientId.equals(clientId) || each.verdict.isDone());
+    if (!left.isEmpty() && left.firstEntry().getValue().isStuckAtDisk(clock.getAsLong())) {
+      Stream.concat(waiting.copy().stream(), left.values().stream())
+          .filter(each -> each.clientId.equals(clientId))
+          .forEach(
+              each -> each.verdict.complete(Verdict.failure("the node's disk is not answering")));
+    }
+  }
+
   /** Whether nothing would be lost with it. */
   boolean isIdle() {
     return view == null && joining.isDone() && waiting.isEmpty() && toResend.isEmpty();

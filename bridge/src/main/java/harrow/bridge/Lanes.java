@@ -45,6 +45,11 @@ final class Lanes {
     }
   }
 
+  /** See {@link Lane#giveUpOnDisk}. */
+  void giveUpOnDisk(String clientId) {
+    List.copyOf(byGroup.values()).forEach(lane -> lane.giveUpOnDisk(clientId));
+  }
+
   void tick() {
     byGroup.values().removeIf(Lane::isIdle);
     List.copyOf(byGroup.values()).forEach(Lane::resume);

@@ -31,6 +31,9 @@ final class Outgoing {
    */
   private static final Duration PATIENCE = Duration.ofMillis(Integer.MAX_VALUE);
 
+  /** A will waits no longer for its client's publications to be saved: a request's usual hold. */
+  static final long DISK_MS = 30_000;
+
   /** A flow of its own, so that a topic cannot be mistaken for a client's id. */
   private record RetainedTopic(String topic) {}
 
@@ -47,6 +50,7 @@ final class Outgoing {
   private @Nullable Put first;
   private @Nullable Stamp stamp;
   private boolean awaitsDisk;
+  private long attemptedMs;
   private boolean kept;
 
   /** The next value of its topic that the node was given. */
@@ -97,6 +101,10 @@ final class Outgoing {
     return !awaitsDisk && doubts.areSettledFor(view);
   }
 
+  boolean isStuckAtDisk(long nowMs) {
+    return awaitsDisk && nowMs - attemptedMs >= DISK_MS;
+  }
+
   void noteSuccessor(Outgoing next) {
     successor = next;
   }
@@ -131,6 +139,7 @@ final class Outgoing {
       verdict.complete(Verdict.SUCCESS);
       return Optional.empty();
     }
+    attemptedMs = nowMs;
     Optional<Publication> left = publication.after(nowMs - publishedMs);
     if (left.isEmpty() && !publication.retain()) {
       verdict.complete(Verdict.failure("it expired before it could be confirmed"));
@@ -191,7 +200,7 @@ final class Outgoing {
 
   private Send send(Payload payload, Publication left) {
     Send once = Send.of(publication.group(), payload);
-    Send send = publication.qos() == 0 ? once : once.holdingFor(PATIENCE);
+    Send send = publication.qos() == 0 && !isWill ? once : once.holdingFor(PATIENCE);
     if (left.expiryS().isEmpty()) {
       return send;
     }

@@ -153,7 +153,12 @@ final class Wills {
     List<Release> refused = List.copyOf(toRepeat);
     toRepeat.clear();
     refused.forEach(this::ask);
-    List.copyOf(due.keySet()).forEach(this::review);
+    for (Due each : List.copyOf(due.values())) {
+      if (broker.nowMs() - each.atMs >= Outgoing.DISK_MS) {
+        broker.giveUpOnDisk(each.will.clientId());
+      }
+      review(each.will.clientId());
+    }
   }
 
   /** Ends every delay, and returns whether the node has been told all that it needs. */

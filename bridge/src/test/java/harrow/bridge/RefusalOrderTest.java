@@ -74,6 +74,16 @@ class RefusalOrderTest extends Rig {
     assertThat(heard()).as("acknowledgements").isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWillWaitsForAFullLinkButNotForADiskThatHangs(boolean hangs) {
+    diskFails = hangs;
+    say(WITH_WILL + numbered("33", 1));
+    channel.close();
+    pass(Outgoing.DISK_MS);
+    assertThat(requests.contains("fire")).isEqualTo(hangs);
+  }
+
   @Test
   void valuesThatAreAllInDoubtGoAgainInOrder() {
     diskFails = true;

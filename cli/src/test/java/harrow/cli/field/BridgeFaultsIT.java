@@ -67,6 +67,16 @@ class BridgeFaultsIT {
   }
 
   @Test
+  void aSmallMachinesBridgeHasRoomForAFullStoreAndEndsIfItRunsOut() {
+    String flags =
+        field
+            .ana
+            .run("HARROW_JAVA_OPTS='-XX:MaxRAM=1g -XX:+PrintCommandLineFlags' harrow mqtt --help")
+            .out();
+    assertThat(flags).contains("+ExitOnOutOfMemoryError").containsPattern("MaxHeapSize=6\\d{8} ");
+  }
+
+  @Test
   void aNewBridgeGetsAllThatWasRetainedWhileItsNodeWasAway() {
     BRIDGES.get(field.cho).kill();
     field.cho.node.kill();
