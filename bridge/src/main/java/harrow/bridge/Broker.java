@@ -184,6 +184,7 @@ final class Broker {
       case Event.Message message -> deliveries.onMessage(message);
       case Event.View view -> {
         used.onView(view.group());
+        refill.seekSoon();
         var _ = publishHere(Notices.view(view));
         lanes.of(view.group()).onView(view);
       }

@@ -246,11 +246,17 @@ final class Postponed {
     forget(id);
   }
 
-  /** The disk has it now. */
-  void onArrived(String id) {
-    if (lacking.get(id) instanceof String group) {
-      var _ = add(group, id, Optional.empty());
-    }
+  boolean lacksAny() {
+    return !lacking.isEmpty();
+  }
+
+  /** Postpones again those that may yet come. */
+  void seekAwaited() {
+    lacking.forEach((id, group) -> {
+      if (mayYetCome(id)) {
+        var _ = add(group, id, Optional.empty());
+      }
+    });
   }
 
   /**

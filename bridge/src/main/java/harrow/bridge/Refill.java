@@ -19,12 +19,18 @@ final class Refill {
   private final Map<String, Long> doubtedUntilMs = new HashMap<>();
 
   private long seekAtMs = Long.MIN_VALUE;
+
+  /**
+   * Nothing says when the node has fetched a message that it told live, and a reading takes the
+   * whole log. So those that are awaited are sought at gaps that double, anew after each view.
+   */
+  private long awaitedAtMs = Long.MIN_VALUE;
+
+  private long awaitedGapMs = SEEK_MS;
   private final Groups groups;
   private final Sessions sessions;
   private final LongSupplier clock;
-
-  /** By group, the sessions for which its log is being read, with the ids that each still seeks. */
-  private final Map<String, Map<Session, Set<String>>> reading = new HashMap<>();
+  private final Set<String> reading = new HashSet<>();
 
   /** By group, since when a log that is wanted has given nothing. */
   private final Map<String, Long> silentSinceMs = new HashMap<>();
@@ -40,13 +46,22 @@ final class Refill {
       doubtedUntilMs.put(failed.group(), Long.MAX_VALUE);
     } else if (event instanceof KeptEvent.UpToDate sound) {
       doubtedUntilMs.replace(sound.group(), Long.MAX_VALUE, clock.getAsLong() + CATCH_UP_MS);
-    } else if (event instanceof KeptEvent.Arrived(KeptMessage message, _)) {
-      // A reading that is under way may have passed its place.
-      reading
-          .getOrDefault(message.group(), Map.of())
-          .values()
-          .forEach(ids -> ids.remove(message.id()));
-      sessions.all().forEach(session -> session.postponed.onArrived(message.id()));
+    }
+  }
+
+  /** A new view may bring a member that has what is awaited. */
+  void seekSoon() {
+    awaitedAtMs = Long.MIN_VALUE;
+    awaitedGapMs = SEEK_MS;
+  }
+
+  private void seekAwaited(long nowMs) {
+    if (sessions.all().stream().noneMatch(session -> session.postponed.lacksAny())) {
+      seekSoon();
+    } else if (nowMs >= awaitedAtMs) {
+      awaitedAtMs = nowMs + awaitedGapMs;
+      awaitedGapMs = Math.min(2 * awaitedGapMs, CATCH_UP_MS / 2);
+      sessions.all().forEach(session -> session.postponed.seekAwaited());
     }
   }
 
@@ -56,12 +71,12 @@ final class Refill {
       seekAtMs = nowMs + SEEK_MS;
       doubtedUntilMs.values().removeIf(untilMs -> untilMs < nowMs);
       sessions.all().forEach(session -> session.seekAgain(doubtedUntilMs.keySet(), nowMs));
+      seekAwaited(nowMs);
     }
     sessions.all().stream()
         .filter(session -> !session.inbox.isBehind())
         .flatMap(session -> session.postponed.groups().stream())
-        .filter(group -> !reading.containsKey(group))
-        .distinct()
+        .filter(reading::add)
         .toList()
         .forEach(this::read);
     Map.copyOf(silentSinceMs)
@@ -89,7 +104,6 @@ final class Refill {
 
   private void read(String group) {
     Map<Session, Set<String>> takers = takersOf(group);
-    reading.put(group, takers);
     silentSinceMs.putIfAbsent(group, clock.getAsLong());
     var _ =
         groups

@@ -138,8 +138,8 @@ class FullSessionTest extends Rig {
     KeptMessage skipped = drainWithoutOneThatWasHeard();
     pass(900_000);
     disk.add(skipped);
-    broker.onFollowed(new KeptEvent.Arrived(skipped, "1"));
-    pass(1);
+    view("g", "healed");
+    pass(5000);
     assertThat(heard()).containsOnlyOnce(hex("order"));
   }
 
