@@ -81,11 +81,14 @@ final class Refill {
         .forEach(this::read);
     Map.copyOf(silentSinceMs)
         .forEach((group, sinceMs) -> {
-          if (nowMs - sinceMs >= SEEK_MS
-              && doubtedUntilMs.getOrDefault(group, 0L) == Long.MAX_VALUE) {
+          if (nowMs - sinceMs >= SEEK_MS && hasFailed(group)) {
             endWait(group, takersOf(group));
           }
         });
+  }
+
+  private boolean hasFailed(String group) {
+    return doubtedUntilMs.getOrDefault(group, 0L) == Long.MAX_VALUE;
   }
 
   private void endWait(String group, Map<Session, Set<String>> takers) {
@@ -112,6 +115,9 @@ final class Refill {
               reading.remove(group);
               if (failure.isEmpty()) {
                 silentSinceMs.remove(group);
+              }
+              // A failed disk tells what it has, and what it lacks is sought again.
+              if (failure.isEmpty() || hasFailed(group)) {
                 endWait(group, takers);
               }
             });

@@ -134,6 +134,16 @@ class FullSessionTest extends Rig {
   }
 
   @Test
+  void norForOneThatAFullDiskLacks() {
+    logFailure = Optional.of("the disk is full");
+    broker.onFollowed(new KeptEvent.Failed("g", "the disk is full"));
+    drainWithoutOneThatWasHeard();
+    deliver("alarm");
+    pass(1);
+    assertThat(heard()).contains(hex("alarm"));
+  }
+
+  @Test
   void oneThatTheDiskSkippedComesOnceTheNodeHasFetchedIt() {
     KeptMessage skipped = drainWithoutOneThatWasHeard();
     pass(900_000);

@@ -86,6 +86,7 @@ class Rig implements Groups {
   CompletableFuture<Optional<String>> claimed = CompletableFuture.completedFuture(Optional.empty());
   CompletableFuture<Boolean> pong = CompletableFuture.completedFuture(true);
   CompletableFuture<Boolean> diskAnswers = CompletableFuture.completedFuture(true);
+  Optional<String> logFailure = Optional.empty();
   boolean isCrowded;
   long nowMs;
   EmbeddedChannel channel;
@@ -262,7 +263,7 @@ class Rig implements Groups {
   public CompletableFuture<Optional<String>> log(String group, Consumer<KeptMessage> each) {
     return diskAnswers.thenApply(_ -> {
       disk.forEach(each);
-      return Optional.empty();
+      return logFailure;
     });
   }
 
