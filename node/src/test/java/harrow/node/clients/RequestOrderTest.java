@@ -11,6 +11,7 @@ import harrow.node.socket.RequestParser;
 import harrow.node.store.InlineStore;
 import harrow.protocol.api.Result;
 import harrow.store.LiveRecord;
+import harrow.testing.OpenBug;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -68,6 +69,25 @@ class RequestOrderTest {
     net.runFor(3 * SECOND);
 
     assertThat(heardByBo()).containsExactly("last words", "off");
+  }
+
+  @Test
+  @OpenBug(id = "B2281", failsWith = "the order that bo heard")
+  void aWillThatMustBeSentAgainKeepsItsPlace() throws BadRequest {
+    ask("claim", "'op':'claim','name':'pump','text':'off'");
+    net.runFor(SECOND);
+
+    ask("held", "'op':'send','text':'last words','min_members':3");
+    ask("release", "'op':'release','name':'pump','fire':true");
+    ask("send", "'op':'send','text':'on'");
+    net.runFor(8 * SECOND);
+    net.join(net.add("cy")).awaitMembers(3);
+    net.runFor(3 * SECOND);
+
+    assertThat(heardByBo()).containsExactlyInAnyOrder("last words", "off", "on");
+    assertThat(heardByBo())
+        .as("the order that bo heard")
+        .containsExactly("last words", "off", "on");
   }
 
   @ParameterizedTest
