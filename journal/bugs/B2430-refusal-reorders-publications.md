@@ -8,6 +8,6 @@
 
 **Not chosen.** One publication at a time for each client would cost a sync or a round trip for each. A chain of sends that the node refuses together would close every case, but needs a new field on the socket and a rule in three queues.
 
-**Cost.** Overload holds publishers back instead of refusing them, and a put waits for a stalled disk. After a refused value, later ones may be heard twice even at QoS 2. A publication that is already at the node still passes one that the disk refuses.
+**Cost.** Overload holds publishers back instead of refusing them, and a put waits for a stalled disk. After a refused value, later ones may be heard twice even at QoS 2. A publication that is already at the node still passes one that the disk refuses (B2436, open).
 
 **Test.** `RefusalOrderTest`.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harrow.client.Outcome;
 import harrow.client.Put;
 import harrow.client.Stamp;
+import harrow.testing.OpenBug;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -59,6 +60,18 @@ class RefusalOrderTest extends Rig {
     confirmAll();
     assertThat(requests).containsExactly("1", "2", "1", "2");
     assertThat(heard()).isEqualTo("50020001" + "50020002");
+  }
+
+  @Test
+  @OpenBug(id = "B2436", failsWith = "the last that the node was given")
+  void whatIsAlreadyAtTheNodeDoesNotPassARefusedOneEither() {
+    diskFails = true;
+    say(STORED + numbered("35", 1) + numbered("34", 2));
+    sent.getFirst().outcome().complete(new Outcome.Refused("the disk is full"));
+    confirmAll();
+    connect(STORED + numbered("3d", 1) + numbered("3c", 2));
+    confirmAll();
+    assertThat(requests.getLast()).as("the last that the node was given").isEqualTo("2");
   }
 
   @Test
