@@ -62,19 +62,25 @@ final class Returns {
     protocol.askAboutEarlierRuns(nowUs, group);
   }
 
-  /** Tells of the clients that prove to be owed a gap after all, and returns when to look again. */
+  /**
+   * Tells of the clients that prove to be owed a gap after all, and returns when to look again. An
+   * answer wakes the node anyway, so only a look that was put off needs a timer.
+   */
   long advance(long nowUs, BiConsumer<Session, String> owed) {
-    if (!doubts.isEmpty() && nowUs >= lookUs) {
-      lookUs = nowUs + LOOK_US;
-      doubts.forEach((group, doubt) -> {
-        if (protocol.wasInEarlierRun(group, false)) {
-          doubt.sessions.forEach(session -> owed.accept(session, group));
-          doubt.sessions.clear();
-        }
-      });
-      doubts.values().removeIf(doubt -> doubt.sessions.isEmpty() || nowUs >= doubt.untilUs);
+    if (doubts.isEmpty()) {
+      return NEVER;
+    } else if (nowUs < lookUs) {
+      return lookUs;
     }
-    return doubts.isEmpty() ? NEVER : lookUs;
+    lookUs = nowUs + LOOK_US;
+    doubts.forEach((group, doubt) -> {
+      if (protocol.wasInEarlierRun(group, false)) {
+        doubt.sessions.forEach(session -> owed.accept(session, group));
+        doubt.sessions.clear();
+      }
+    });
+    doubts.values().removeIf(doubt -> doubt.sessions.isEmpty() || nowUs >= doubt.untilUs);
+    return NEVER;
   }
 
   boolean mayBeReturning(String group, boolean passing) {
