@@ -29,6 +29,7 @@ final class Detours {
   private Set<String> bypasses = Set.of();
   private Set<String> hubs = Set.of();
   private long dialledUs;
+  private long neededInView;
 
   Detours(Replicas.Context context, Records records, List<Partner> partners) {
     this.context = context;
@@ -106,6 +107,18 @@ final class Detours {
         .distinct()
         .limit(Offer.MAX_DETOURS)
         .toList();
+  }
+
+  /**
+   * Whether others exchange through this node, and have a sound hub to take instead. Once one of
+   * them is unsound too it is needed for the rest of the view, or slow disks would take turns for
+   * ever.
+   */
+  boolean canSpareThisNode(long view) {
+    if (partners.stream().anyMatch(Partner::isFailing)) {
+      neededInView = view;
+    }
+    return partners.size() > 1 && neededInView != view;
   }
 
   boolean includes(String member) {

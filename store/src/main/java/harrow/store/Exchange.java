@@ -278,6 +278,10 @@ final class Exchange {
     }
   }
 
+  boolean canBeSpared() {
+    return detours.canSpareThisNode(view.id());
+  }
+
   boolean hasPulledAll() {
     return partners.stream().allMatch(Partner::hasNoMoreToGive);
   }

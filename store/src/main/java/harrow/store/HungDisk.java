@@ -31,6 +31,9 @@ public final class HungDisk {
    */
   private static final long FIRST_GAP_US = 50 * MS;
 
+  /** Detours bring new neighbours, so slow disks would otherwise warn each other for ever. */
+  private static final int SLOW_WARNINGS_IN_VIEW = 2;
+
   private final String group;
   private final Replicas.Outputs outputs;
   private List<Neighbour> neighbours = List.of();
@@ -38,6 +41,7 @@ public final class HungDisk {
   private long dueUs;
   private long sentUs;
   private long gapUs;
+  private int slowWarnings;
 
   public HungDisk(String group, Replicas.Outputs outputs) {
     this.group = group;
@@ -46,6 +50,7 @@ public final class HungDisk {
 
   public void onView(Bulk.View latest) {
     gapUs = latest.id() == view.id() ? gapUs : 0;
+    slowWarnings = latest.id() == view.id() ? slowWarnings : 0;
     view = latest;
   }
 
@@ -54,6 +59,14 @@ public final class HungDisk {
     if (sentUs + gapUs < dueUs) {
       dueUs = sentUs + gapUs;
       gapUs = Math.clamp(2 * gapUs, FIRST_GAP_US, REPEAT_US);
+    }
+  }
+
+  /** A slow disk names a hub in its offers, but the first of a view is many syncs away. */
+  public void warnOfSlowness() {
+    if (neighbours.size() > 1 && slowWarnings < SLOW_WARNINGS_IN_VIEW) {
+      slowWarnings++;
+      nameHubs(1, true);
     }
   }
 
@@ -97,15 +110,20 @@ public final class HungDisk {
     if (nowUs >= dueUs) {
       sentUs = nowUs;
       dueUs = nowUs + REPEAT_US;
-      List<Neighbour> hubs =
-          neighbours.stream()
-              .sorted(Comparator.comparing(Neighbour::way).thenComparingLong(Neighbour::id))
-              .limit(Offer.MAX_DETOURS)
-              .toList();
-      byte[] message = new Writer(64).list(hubs, (hub, to) -> to.text(hub.name())).toBytes();
-      List<byte[]> pieces = Piece.cut(Piece.Topic.HUNG, 0, message);
-      neighbours.forEach(each -> outputs.send(group, each.id(), Piece.Topic.HUNG.code(), pieces));
+      nameHubs(Offer.MAX_DETOURS, false);
     }
     return dueUs;
+  }
+
+  private void nameHubs(int most, boolean isOnlySlow) {
+    List<Neighbour> hubs =
+        neighbours.stream()
+            .sorted(Comparator.comparing(Neighbour::way).thenComparingLong(Neighbour::id))
+            .limit(most)
+            .toList();
+    byte[] message =
+        new Writer(64).list(hubs, (hub, to) -> to.text(hub.name())).flag(isOnlySlow).toBytes();
+    List<byte[]> pieces = Piece.cut(Piece.Topic.HUNG, 0, message);
+    neighbours.forEach(each -> outputs.send(group, each.id(), Piece.Topic.HUNG.code(), pieces));
   }
 }

@@ -14,7 +14,7 @@ import java.util.List;
  * @param sources with {@link Gathered#RECORDS}, whose records those are
  * @param fingerprints one for each kind of record or feed, or none if the sender's disk cannot be
  *     read
- * @param failing whether the sender cannot store, and so passes nothing on
+ * @param failing whether the sender cannot store, or only slowly, and so is not to be waited for
  * @param detours whom to exchange with in its place
  * @param bypass whether the sender turns to the receiver to get around members that may not hold
  *     some kept messages (H5)

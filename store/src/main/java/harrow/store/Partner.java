@@ -88,6 +88,7 @@ final class Partner {
   private List<String> hungAmong = List.of();
 
   private long hungUntilUs;
+  private long slowUntilUs;
 
   /** The offer that the running pull began with. */
   private @Nullable Offer pulling;
@@ -174,7 +175,12 @@ final class Partner {
   }
 
   boolean isFailing() {
-    return isHung() || (heard != null && heard.failing());
+    return isHung() || isSlow() || (heard != null && heard.failing());
+  }
+
+  /** Whether its word that it is slow stands in for an offer that says so. */
+  private boolean isSlow() {
+    return records.nowUs() < slowUntilUs && (heard == null || heard.detours().isEmpty());
   }
 
   boolean isHung() {
@@ -199,7 +205,7 @@ final class Partner {
   }
 
   List<String> detours() {
-    if (isHung()) {
+    if (isHung() || isSlow()) {
       return hungAmong;
     }
     return heard == null ? List.of() : heard.detours();
@@ -241,8 +247,12 @@ final class Partner {
     hungUntilUs = HungDisk.mayHaveSent(piece) ? hungUntilUs : 0;
     switch (piece.topic()) {
       case HUNG -> {
-        hungAmong = new Reader(piece.bytes()).list(Offer.MAX_DETOURS, Contact::readName);
-        hungUntilUs = records.nowUs() + HungDisk.LEASE_US;
+        Reader in = new Reader(piece.bytes());
+        hungAmong = in.list(Offer.MAX_DETOURS, Contact::readName);
+        boolean isOnlySlow = in.remaining() > 0 && in.flag();
+        long untilUs = records.nowUs() + HungDisk.LEASE_US;
+        hungUntilUs = isOnlySlow ? 0 : untilUs;
+        slowUntilUs = isOnlySlow ? untilUs : 0;
       }
       case PARTED, TUNNEL, CLOCK -> {}
       case RECEIPT -> onReceipt(piece.serial(), new Reader(piece.bytes()));
@@ -366,10 +376,12 @@ final class Partner {
     Pull pull = pulls.apply(this);
     if (pull.mayAsk() && context.turns().mayAsk(records.group, neighbour.name())) {
       long serial = context.serials().getAsLong();
-      // A second copy over a cheaper way costs less than waiting for a dearer one.
+      // A second copy over a cheaper way costs less than waiting for a dearer one, or for a slow
+      // disk.
       List<Partner> rivals =
           all.stream()
               .filter(other -> !other.equals(this) && pull.yieldsTo(pulls.apply(other)))
+              .filter(other -> isFailing() || !other.isFailing())
               .filter(other -> other.neighbour.way().compareTo(neighbour.way()) <= 0)
               .toList();
       byte[] ask =
@@ -484,7 +496,7 @@ final class Partner {
       repeatUs = nowUs + repeatGapUs;
       repeatGapUs = Math.min(2 * repeatGapUs, LAST_REPEAT_US);
     }
-    long nextUs = Math.min(repeatUs, isHung() ? hungUntilUs : NEVER);
+    long nextUs = Math.min(repeatUs, isHung() ? hungUntilUs : isSlow() ? slowUntilUs : NEVER);
     return Math.min(nextUs, mayLackRecords ? nextOfferUs : NEVER);
   }
 

@@ -343,8 +343,11 @@ public final class Replica {
       expiryUs = records.expire();
       sweepUs = expiryUs <= nowUs ? nowUs : nowUs + SWEEP_GAP_US;
     }
-    long nextUs =
-        Math.min(exchange.advance(failure != null || records.refusesValues, true), kept.advance());
+    boolean standsAside =
+        failure != null
+            || records.refusesValues
+            || (context.storage().isSlow() && exchange.canBeSpared());
+    long nextUs = Math.min(exchange.advance(standsAside, true), kept.advance());
     if (failure != null
         && (exchange.isMember() ? exchange.hasPulledAll() : kept.outsiders.hasPulledAll())) {
       recovered = context.storage().hasRoom();

@@ -32,6 +32,11 @@ public interface Storage {
     return null;
   }
 
+  /** Whether its commits take so long that others had better not wait for them. */
+  default boolean isSlow() {
+    return false;
+  }
+
   /** Whether the largest message would fit. */
   default boolean hasRoom() {
     return true;

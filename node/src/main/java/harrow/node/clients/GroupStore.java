@@ -77,6 +77,9 @@ final class GroupStore {
     desk.jobs.tell(group, replica -> replica.onNeighbours(view, neighbours));
     hungDisk.onView(view);
     hungDisk.onNeighbours(neighbours);
+    if (desk.store.isSlow() && !desk.isDiskOverdue()) {
+      hungDisk.warnOfSlowness();
+    }
   }
 
   /** The piece is about to be handed to the store. */

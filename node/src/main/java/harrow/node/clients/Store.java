@@ -40,6 +40,11 @@ public interface Store {
   /** Whether an earlier run may have stored anything. */
   boolean mayHoldRecords();
 
+  /** See {@link harrow.store.Storage#isSlow}. */
+  default boolean isSlow() {
+    return false;
+  }
+
   /** The wall clock by which it stamps, or 0 if it has none. */
   default long wallUs() {
     return 0;

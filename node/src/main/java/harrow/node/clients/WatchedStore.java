@@ -37,6 +37,11 @@ final class WatchedStore implements Store {
   }
 
   @Override
+  public boolean isSlow() {
+    return store.isSlow();
+  }
+
+  @Override
   public boolean mayHoldRecords() {
     return store.mayHoldRecords();
   }

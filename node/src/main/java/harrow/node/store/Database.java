@@ -34,6 +34,7 @@ final class Database {
   private static final Set<SQLiteErrorCode> UNWRITTEN =
       Set.of(SQLiteErrorCode.SQLITE_FULL, SQLiteErrorCode.SQLITE_IOERR_WRITE);
 
+  final CommitTimes commits = new CommitTimes();
   private final Path file;
   private final MachineTime time;
   private final Sealer sealer;
@@ -47,7 +48,6 @@ final class Database {
   private String lastLogWarning = "";
   private boolean exists;
   private long replacements;
-  private long commitUs;
   private @Nullable String damage;
 
   /**
@@ -208,7 +208,7 @@ final class Database {
     try {
       database.commit();
       lastLogWarning = "";
-      commitUs = time.elapsedUs().getAsLong() - beganUs;
+      commits.add(beganUs, time.elapsedUs().getAsLong());
       if (!database.files.areOurs()) {
         throw StorageFailure.inDoubt(replaced(), null);
       }
@@ -217,10 +217,6 @@ final class Database {
           ? failure(e)
           : StorageFailure.inDoubt(explain(e), e);
     }
-  }
-
-  long commitUs() {
-    return commitUs;
   }
 
   void saveTime() {

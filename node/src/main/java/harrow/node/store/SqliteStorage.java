@@ -142,7 +142,12 @@ public final class SqliteStorage implements Storage, AutoCloseable {
 
   /** How long the last commit took that had anything to write. */
   long commitUs() {
-    return database.commitUs();
+    return database.commits.lastUs();
+  }
+
+  @Override
+  public boolean isSlow() {
+    return database.commits.isSlow();
   }
 
   @Override

@@ -63,6 +63,7 @@ public final class StoreThread implements Store, AutoCloseable {
   private final Map<String, Long> warnedUs = new HashMap<>();
   private @Nullable Thread thread;
   private volatile boolean closed;
+  private volatile boolean isSlow;
 
   /** The store's thread runs {@code wake} when {@link #poll} has something to do. */
   public StoreThread(
@@ -86,6 +87,11 @@ public final class StoreThread implements Store, AutoCloseable {
   @Override
   public long wallUs() {
     return System.currentTimeMillis() * 1000;
+  }
+
+  @Override
+  public boolean isSlow() {
+    return isSlow;
   }
 
   @Override
@@ -165,6 +171,7 @@ public final class StoreThread implements Store, AutoCloseable {
         dueUs = replicas.advance();
         wakeIfNeeded();
         dueUs = !closed && storage.resealSome() ? 0 : dueUs;
+        isSlow = storage.isSlow();
         heap.trim();
         if (storage.nowUs() >= keepTimeUs) {
           storage.keepTime();

@@ -81,6 +81,7 @@ final class Camp implements AutoCloseable {
     long wallErrorUs;
     long bytesIn;
     boolean full;
+    boolean slow;
     boolean hasOthersClocks;
     Kept.Summary summary = Kept.Summary.NONE;
     UnaryOperator<byte[]> tamper = UnaryOperator.identity();
@@ -111,7 +112,8 @@ final class Camp implements AutoCloseable {
               startedUs);
       storage = new SqliteStorage(home, identity, entropy, time, warnings::add);
       replicas =
-          new Replicas(identity, new Fallible(storage, () -> full), limits, this, warnings::add);
+          new Replicas(
+              identity, new Fallible(storage, () -> full, () -> slow), limits, this, warnings::add);
       report();
     }
 
@@ -234,10 +236,16 @@ final class Camp implements AutoCloseable {
   }
 
   /** A disk that takes no changes while it is full. */
-  private record Fallible(SqliteStorage disk, BooleanSupplier full, long[] committed)
+  private record Fallible(
+      SqliteStorage disk, BooleanSupplier full, BooleanSupplier slow, long[] committed)
       implements Storage {
-    Fallible(SqliteStorage disk, BooleanSupplier full) {
-      this(disk, full, new long[1]);
+    Fallible(SqliteStorage disk, BooleanSupplier full, BooleanSupplier slow) {
+      this(disk, full, slow, new long[1]);
+    }
+
+    @Override
+    public boolean isSlow() {
+      return slow.getAsBoolean();
     }
 
     @Override

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harrow.crypto.CertificateAuthority;
 import harrow.node.store.Camp.Node;
 import harrow.protocol.api.Neighbour;
+import harrow.protocol.bulk.Piece;
+import harrow.store.HungDisk;
 import harrow.store.Replica;
 import harrow.store.StorageFailure;
 import java.nio.file.Path;
@@ -355,6 +357,54 @@ class ExchangeTest {
         });
     camp.takeTraffic();
     camp.runFor(400 * SECOND);
+    assertThat(camp.takeTraffic()).isZero();
+  }
+
+  @Test
+  void neighboursExchangeAroundASlowDisk() {
+    Node[] chain = {camp.node("ana"), camp.node("bo"), camp.node("cy")};
+    chain[1].slow = true;
+    chain[0].put("k", "v");
+    camp.link(chain);
+    camp.runFor(30 * SECOND);
+    assertThat(chain[0].links).containsValue(chain[2]);
+    assertThat(chain).allSatisfy(node -> assertThat(node.values()).containsOnlyKeys("k"));
+  }
+
+  @Test
+  void andDoSoBeforeItsFirstOffer() {
+    Node[] chain = {camp.node("ana"), camp.node("bo"), camp.node("cy")};
+    chain[0].put("k", "v");
+    chain[1].tamper = piece -> Piece.isOf(Piece.Topic.HUNG, piece) ? piece : new byte[0];
+    camp.link(chain);
+    HungDisk warner = new HungDisk(Camp.GROUP, chain[1]);
+    warner.onNeighbours(List.copyOf(chain[1].links.keySet()));
+    camp.runFor(SECOND);
+    assertThat(chain[2].values()).isEmpty();
+    warner.warnOfSlowness();
+    camp.runFor(5 * SECOND);
+
+    assertThat(chain[2].values()).containsOnlyKeys("k");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a b c d e f", "f e d c b a", "c a e b f d", "a f c d e b"})
+  void aFleetOfSlowDisksCatchesUpAndFallsSilent(String names) {
+    Node[] chain = Stream.of(names.split(" ")).map(camp::node).toArray(Node[]::new);
+    for (Node node : chain) {
+      node.slow = true;
+      node.put(node.identity.name(), "v");
+    }
+    camp.link(chain);
+    camp.runFor(30 * SECOND);
+    assertThat(chain)
+        .allSatisfy(node -> {
+          assertThat(node.values()).hasSize(chain.length);
+          assertThat(node.page().caughtUp()).isTrue();
+        });
+    camp.runFor(200 * SECOND);
+    camp.takeTraffic();
+    camp.runFor(200 * SECOND);
     assertThat(camp.takeTraffic()).isZero();
   }
 
