@@ -11,6 +11,7 @@ import harrow.protocol.bulk.Piece;
 import harrow.store.HungDisk;
 import harrow.store.Replica;
 import harrow.store.StorageFailure;
+import harrow.testing.OpenBug;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -369,6 +370,18 @@ class ExchangeTest {
     camp.runFor(30 * SECOND);
     assertThat(chain[0].links).containsValue(chain[2]);
     assertThat(chain).allSatisfy(node -> assertThat(node.values()).containsOnlyKeys("k"));
+  }
+
+  @Test
+  @OpenBug(id = "B2472", failsWith = "around both")
+  void andAroundTwoThatAreNeighbours() {
+    Node[] chain = {camp.node("ana"), camp.node("bo"), camp.node("cy"), camp.node("di")};
+    chain[1].slow = true;
+    chain[2].slow = true;
+    chain[0].put("k", "v");
+    camp.link(chain);
+    camp.runFor(30 * SECOND);
+    assertThat(chain[0].links).as("around both").containsValue(chain[3]);
   }
 
   @Test

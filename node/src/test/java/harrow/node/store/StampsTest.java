@@ -45,6 +45,24 @@ class StampsTest {
   }
 
   @Test
+  @OpenBug(id = "B2471", failsWith = "after a newcomer")
+  void aNewcomersClockDecidesNothingBetweenSidesThatHaveMet() {
+    Node ana = camp.node("ana");
+    Node bo = camp.node("bo");
+    camp.link(ana, bo);
+    camp.settle();
+    camp.cut(ana, bo);
+    camp.link(ana, camp.node("cy", 3600 * SECOND));
+    camp.settle();
+    ana.put("k", "earlier");
+    camp.runFor(10 * SECOND);
+    bo.put("k", "later");
+    camp.link(ana, bo);
+    camp.settle();
+    assertThat(ana.values()).as("after a newcomer").containsEntry("k", "later");
+  }
+
+  @Test
   void sidesThatHaveMetGoByElapsedTimeEvenThroughClockJumpsAndARestart() {
     Node ana = camp.node("ana", 20 * YEAR_US);
     Node bo = camp.node("bo", -50 * YEAR_US);
