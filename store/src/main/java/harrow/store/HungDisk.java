@@ -32,7 +32,7 @@ public final class HungDisk {
   private static final long FIRST_GAP_US = 50 * MS;
 
   /** Detours bring new neighbours, so slow disks would otherwise warn each other for ever. */
-  private static final int SLOW_WARNINGS_IN_VIEW = 2;
+  private static final int SLOW_WARNINGS_IN_VIEW = 5;
 
   private final String group;
   private final Replicas.Outputs outputs;
@@ -42,6 +42,7 @@ public final class HungDisk {
   private long sentUs;
   private long gapUs;
   private int slowWarnings;
+  private long slowDueUs;
 
   public HungDisk(String group, Replicas.Outputs outputs) {
     this.group = group;
@@ -62,12 +63,20 @@ public final class HungDisk {
     }
   }
 
-  /** A slow disk names a hub in its offers, but the first of a view is many syncs away. */
-  public void warnOfSlowness() {
-    if (neighbours.size() > 1 && slowWarnings < SLOW_WARNINGS_IN_VIEW) {
+  /**
+   * A slow disk names a hub in its offers, but the first of a view is many syncs away. This is said
+   * again each second, since a newcomer may not be listening yet. Returns when to look again.
+   */
+  public long warnOfSlowness(long nowUs) {
+    if (neighbours.size() < 2 || slowWarnings == SLOW_WARNINGS_IN_VIEW) {
+      return NEVER;
+    }
+    if (nowUs >= slowDueUs) {
       slowWarnings++;
+      slowDueUs = nowUs + SECOND;
       nameHubs(1, true);
     }
+    return slowDueUs;
   }
 
   /** Answers the piece if it asks this device for its listing. It takes any bytes at all. */

@@ -77,9 +77,6 @@ final class GroupStore {
     desk.jobs.tell(group, replica -> replica.onNeighbours(view, neighbours));
     hungDisk.onView(view);
     hungDisk.onNeighbours(neighbours);
-    if (desk.store.isSlow() && !desk.isDiskOverdue()) {
-      hungDisk.warnOfSlowness();
-    }
   }
 
   /** The piece is about to be handed to the store. */
@@ -330,6 +327,9 @@ final class GroupStore {
     queue.startAll();
     queue.drainAll();
     long nextUs = Math.min(queue.expire(nowUs), hungDisk.advance(nowUs, desk.isDiskOverdue()));
+    if (desk.store.isSlow() && !desk.isDiskOverdue()) {
+      nextUs = Math.min(nextUs, hungDisk.warnOfSlowness(nowUs));
+    }
     if (nowUs < clocksDueUs && !queue.isEmpty()) {
       nextUs = Math.min(nextUs, clocksDueUs);
     }

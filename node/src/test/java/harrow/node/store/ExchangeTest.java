@@ -394,7 +394,7 @@ class ExchangeTest {
     warner.onNeighbours(List.copyOf(chain[1].links.keySet()));
     camp.runFor(SECOND);
     assertThat(chain[2].values()).isEmpty();
-    warner.warnOfSlowness();
+    var _ = warner.warnOfSlowness(camp.nowUs);
     camp.runFor(5 * SECOND);
 
     assertThat(chain[2].values()).containsOnlyKeys("k");
