@@ -10,6 +10,7 @@ import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
 import harrow.protocol.roster.Member;
 import harrow.protocol.station.Agenda;
+import harrow.protocol.station.CredentialName;
 import harrow.protocol.station.Station;
 import java.util.HashSet;
 import java.util.List;
@@ -224,6 +225,14 @@ final class OwnRegistration {
             && station.credentials.find(latest.credential()) instanceof Credential later
         ? own.under(later)
         : own;
+  }
+
+  /** The later credential under which this device last signed, while it cannot for lack of that. */
+  @Nullable CredentialName lackedCredential() {
+    return register.find(station.identity.name()) instanceof Registration latest
+            && latest.credential().generation() > signer().credential().generation()
+        ? latest.credential()
+        : null;
   }
 
   private @Nullable Registration held() {

@@ -360,11 +360,24 @@ public final class Registrar implements Service {
       for (Kept kept : byGroup.values()) {
         takeBackNotes(kept);
         kept.forgotten.poll(links);
+        fetchOwnCredential(kept);
         if (kept.own.hasNews()) {
           kept.own.review();
           kept.own.announce(links);
         }
       }
+    }
+  }
+
+  /** No neighbour sends a registration that this node has, so nothing else would bring it (G11). */
+  private void fetchOwnCredential(Kept kept) {
+    if (kept.own.lackedCredential() instanceof CredentialName lacked
+        && !exchange.isOnItsWay(lacked)) {
+      links.all().stream()
+          .filter(link -> link.isInUse() && !link.isDown() && link.mayJoin(kept.register.group))
+          .filter(link -> !exchange.hasAsked(link, lacked))
+          .findFirst()
+          .ifPresent(link -> exchange.fetch(lacked, link));
     }
   }
 
