@@ -13,6 +13,7 @@ final class Round {
 
   final long askedUs;
 
+  private final long patienceUs;
   private final long gapUs;
   private final long roundTripUs;
   private int repeatsLeft = REPEATS;
@@ -25,10 +26,16 @@ final class Round {
    */
   Round(long nowUs, long patienceUs, long roundTripUs) {
     this.roundTripUs = roundTripUs;
+    this.patienceUs = patienceUs;
     askedUs = nowUs;
     gapUs = Math.max(Agenda.MS, (patienceUs - roundTripUs) / (REPEATS + 1));
     repeatUs = nowUs + gapUs;
     overdueUs = nowUs + patienceUs;
+  }
+
+  /** Whether it has been repeated, or still can be and be overdue before it is so old. */
+  boolean canEndWithin(long ageUs, long nowUs) {
+    return repeatsLeft < REPEATS || nowUs + patienceUs < askedUs + ageUs;
   }
 
   /** Returns whether the question is to be repeated now, which the caller must then do. */

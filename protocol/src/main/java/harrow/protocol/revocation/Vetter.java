@@ -45,6 +45,15 @@ public final class Vetter implements Service, Vetting {
   /** How many of them a narrow uplink has room for in all, while it carries a merge. */
   private static final int MOST_FAR_IF_NARROW = 2 * MOST_FAR_REMEMBERED;
 
+  /**
+   * A node that is in touch with so many others does not wait long for a silent peer. A merge of
+   * larger sides crosses several new edges in turn, and their waits would not fit in a heal.
+   */
+  private static final int WITNESSES = 2;
+
+  /** The wait at a start (R6), and that for a stalled peer. The rest of a heal is for the key. */
+  private static final long RESTART_US = 2 * LAG_US + FRESH_US;
+
   private final Station station;
   private final Links links;
   private final RevocationExchange exchange;
@@ -52,6 +61,8 @@ public final class Vetter implements Service, Vetting {
   private final Supplier<List<Address>> remembered;
   private final Predicate<String> sharesView;
   private final Questions questions;
+  private final Set<String> formerMembers;
+  private final long startedUs;
 
   /** When each stream began with a digest. It brings any news for as long as it lasts (R1). */
   private final Map<Link, Long> subscribedUs = new HashMap<>();
@@ -84,6 +95,7 @@ public final class Vetter implements Service, Vetting {
 
   /**
    * @param sharesView whether an open view lists that device, whose news then comes by the tree
+   * @param formerMembers the devices that the views of earlier runs listed
    * @param knock asks the nodes of the local networks to dial this one (D9)
    */
   public Vetter(
@@ -93,7 +105,9 @@ public final class Vetter implements Service, Vetting {
       Supplier<List<Address>> given,
       Supplier<List<Address>> remembered,
       Predicate<String> sharesView,
+      Set<String> formerMembers,
       Runnable knock) {
+    this.formerMembers = formerMembers;
     this.sharesView = sharesView;
     this.station = station;
     this.links = links;
@@ -101,7 +115,8 @@ public final class Vetter implements Service, Vetting {
     this.given = given;
     this.remembered = remembered;
     questions = new Questions(station, links, given, knock);
-    polledUs = station.nowUs();
+    startedUs = station.nowUs();
+    polledUs = startedUs;
   }
 
   @Override
@@ -255,7 +270,10 @@ public final class Vetter implements Service, Vetting {
         informedUs = round.isOverdue(station.agenda) ? round.askedUs : informedUs;
       }
       rounds.removeIf(round -> round.askedUs <= informedUs);
-      if (informedUs >= countsFromUs && !isStale(informedUs)) {
+      boolean wasAway = slept || wasLost || wasLostByRestart(device);
+      if (informedUs >= countsFromUs
+          && !isStale(informedUs)
+          && !(wasAway && mayBeStalled(unheard, device, sinceUs))) {
         clearedUs.put(device, station.nowUs());
         return true;
       }
@@ -276,7 +294,8 @@ public final class Vetter implements Service, Vetting {
     }
     // Only the first round that counts for a device costs repeats.
     rounds.stream()
-        .filter(round -> round.askedUs >= countsFromUs)
+        .filter(
+            round -> round.askedUs >= countsFromUs && round.canEndWithin(FRESH_US, station.nowUs()))
         .findFirst()
         .filter(round -> round.takeRepeat(station.agenda))
         .ifPresent(_ -> questions.repeat(unheard, delayedUs.keySet()));
@@ -381,6 +400,23 @@ public final class Vetter implements Service, Vetting {
             || links.all().stream()
                 .filter(link -> askedUs.containsKey(link) || exchange.awaits(link))
                 .anyMatch(link -> link != device && isAnswering(link)));
+  }
+
+  private boolean wasLostByRestart(Link device) {
+    return formerMembers.contains(device.name()) && station.nowUs() - startedUs < RESTART_US;
+  }
+
+  /** A stalled peer is as silent as one that is off. With few others to go by, it gets as long. */
+  private boolean mayBeStalled(List<Address> unheard, Link device, long sinceUs) {
+    return unheard.stream().anyMatch(this::isStillDialled)
+        && links.all().stream().filter(link -> link != device && isWitness(link)).count()
+            < WITNESSES
+        && !station.agenda.due(sinceUs + FRESH_US);
+  }
+
+  private boolean isWitness(Link link) {
+    return !link.isRevoked()
+        && (sharesView.test(link.name()) || isCurrent(link, wokeUs) || hasAgreed(link, wokeUs));
   }
 
   private boolean isStillDialled(Address peer) {

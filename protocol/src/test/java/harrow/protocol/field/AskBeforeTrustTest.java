@@ -21,6 +21,7 @@ import harrow.protocol.frame.TreeFrame.Need;
 import harrow.protocol.frame.TreeFrame.Report;
 import harrow.protocol.station.Promised;
 import harrow.protocol.wire.Reader;
+import harrow.testing.OpenBug;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -103,6 +104,40 @@ class AskBeforeTrustTest {
     meetBenFirst(List.of(sleeper));
   }
 
+  /** B2402: ana is not off, but stands still for so long after ben has been heard. */
+  @ParameterizedTest
+  @CsvSource({
+    "cho, camp, false, 2000",
+    "eve, hill, false, 4000",
+    "cho, camp, true, 4000",
+    "cho dan, camp, false, 3000",
+    "eve fay, hill, true, 3000"
+  })
+  void aPeerThatIsOnlyStalledIsWaitedFor(String names, String site, boolean restart, int stallMs) {
+    List<Machine> away = Stream.of(names.split(" ")).map(name -> field.add(name, site)).toList();
+    form(away);
+    field.cut((one, other) -> away.contains(one) && !away.contains(other));
+    revokeBen();
+    if (restart) {
+      away.forEach(each -> each.start().join(GROUP));
+    }
+
+    meetBenFirst(away, stallMs * MS);
+  }
+
+  /** Waiting in every heal of a larger group makes some take over 10 s. */
+  @Test
+  @OpenBug(id = "B140", failsWith = "views with ben")
+  void evenByThreeThatWereAwayTogether() {
+    List<Machine> away =
+        Stream.of("cho", "dan", "eve").map(name -> field.add(name, "camp")).toList();
+    form(away);
+    field.cut((one, other) -> away.contains(one) && !away.contains(other));
+    revokeBen();
+
+    meetBenFirst(away, 4 * SECOND);
+  }
+
   @Test
   void anOnlyPeerCannotHideTheRestOfTheLocalNetwork() {
     field.broadcasts = true;
@@ -149,6 +184,26 @@ class AskBeforeTrustTest {
 
     field.cut((one, _) -> one == ana);
     field.awaitView(Promised.HEAL_US, List.of(ben, cho));
+  }
+
+  /** B2403: ana's answer keeps ben waiting for as long as the first questions count. */
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 2000, 2500})
+  void soDoesOneWhosePeerAnswersOnceAndGoesOff(int afterMs) {
+    field.farUs = 300 * MS;
+    Machine cho = field.add("cho", "hill");
+    Machine relayThatIsOff = field.add("relay", "cloud", "");
+    relayThatIsOff.moveTo(Address.v4(0xcb007101, 7400));
+    cho.tcp = true;
+    field.cut((one, _) -> one == ana);
+    ana.start();
+    ben.start().join(GROUP);
+    cho.start(ana, ben, relayThatIsOff).join(GROUP);
+    field.run(afterMs * MS);
+    int[] answers = {0};
+    field.block((from, to) -> from == ana && (to != cho || answers[0]++ > 0));
+
+    field.awaitView(2 * Promised.HEAL_US, List.of(ben, cho));
   }
 
   /** Each node has a far given peer in its view, who has not heard either. */
@@ -364,10 +419,14 @@ class AskBeforeTrustTest {
   }
 
   private void meetBenFirst(List<Machine> back) {
+    meetBenFirst(back, LAG_US);
+  }
+
+  private void meetBenFirst(List<Machine> back, long lagUs) {
     back.forEach(Machine::forgetEvents);
     field.cut((one, other) -> one == ana && back.contains(other));
     field.await(Promised.HEAL_US, "ben hears them", () -> back.stream().anyMatch(this::answersBen));
-    field.run(LAG_US);
+    field.run(lagUs);
     field.heal();
 
     field.awaitView(Promised.HEAL_US, Stream.concat(Stream.of(ana), back.stream()).toList());
