@@ -16,10 +16,8 @@ import harrow.client.Value;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -37,9 +35,6 @@ final class Recorder implements Closeable {
   private static final List<String> FIELDS =
       List.of("proved", "view", "text", "data", "key", "stamp", "cleared", "presumed", "revoked");
 
-  /** Overflow forgets the oldest, which is then dated by its copy from the disk. */
-  private static final int MAX_HEARD = 100_000;
-
   /**
    * It fails once the record cannot be written. Nothing is written after that, or after a close.
    */
@@ -49,12 +44,8 @@ final class Recorder implements Closeable {
   private final RecordFile file;
   private final String group;
   private final LongSupplier wallMs;
-
-  /** When each kept message came live, until it has come from the disk. */
-  private final SequencedMap<String, Moment> heard = new LinkedHashMap<>();
-
+  private final KeptMoments moments;
   private Moment latest;
-  private long startedMs;
   private boolean hasNews;
   private @Nullable Absence absence;
   private String view = "";
@@ -66,6 +57,7 @@ final class Recorder implements Closeable {
     this.wallMs = wallMs;
     file = RecordFile.toAppend(directory, (line, _) -> progress.take(line));
     latest = progress.last;
+    moments = new KeptMoments(latest);
     if (!progress.group.isEmpty() && !progress.group.equals(group)) {
       file.close();
       throw new IOException(
@@ -86,7 +78,6 @@ final class Recorder implements Closeable {
   synchronized void on(Event event) {
     switch (event) {
       case Event.Connected(String node) -> {
-        startedMs = wallMs.getAsLong();
         hasStarted = true;
         ObjectNode start = line("start").put("format", RecordFile.FORMAT).put("group", group);
         append(start.put("recorder", node).put("cursor", progress.cursor));
@@ -112,6 +103,9 @@ final class Recorder implements Closeable {
   private void onView(Event.View next) {
     if (!progress.isPresent && progress.presentMs > 0) {
       markUnrecorded(progress.absence);
+    }
+    if (!progress.isPresent) {
+      moments.onPresent(wallMs.getAsLong());
     }
     view = next.view();
     ObjectNode line = list(line("view").put("id", view), "members", Words.names(next.members()));
@@ -177,25 +171,19 @@ final class Recorder implements Closeable {
 
   /** One with a key may be replaced before the disk has told it. */
   private void onLive(KeptMessage message) {
-    latest = latest.next(wallMs.getAsLong());
-    Moment told = latest;
-    heard.putIfAbsent(message.id(), told);
-    if (heard.size() > MAX_HEARD) {
-      heard.pollFirstEntry();
-    }
+    Moment told = now();
+    moments.onLive(message, told);
     if (message.key().isPresent() && !progress.has(message.id(), message.proved())) {
       write(kept(message, told));
     }
   }
 
   private void onStored(KeptMessage message, String cursor) {
-    Moment live = heard.remove(message.id());
+    Moment live = moments.takeLive(message);
     boolean addsMarks = live != null && (message.unordered() || !message.conflicts().isEmpty());
     if (addsMarks || !progress.has(message.id(), message.proved())) {
-      long receivedMs = message.received().toEpochMilli();
-      Moment late =
-          receivedMs < startedMs ? new Moment(receivedMs, 0) : latest.next(wallMs.getAsLong());
-      write(kept(message, live != null ? live : late).put("cursor", cursor));
+      Moment told = live != null ? live : moments.ofUnheard(message, now());
+      write(kept(message, told).put("cursor", cursor));
     }
   }
 
@@ -230,6 +218,7 @@ final class Recorder implements Closeable {
   }
 
   private void stop(String reason) {
+    moments.onAbsent(now());
     write(line("stop").put("reason", reason));
   }
 
@@ -271,11 +260,16 @@ final class Recorder implements Closeable {
     return was;
   }
 
-  private ObjectNode line(String event) {
+  private Moment now() {
     latest = latest.next(wallMs.getAsLong());
-    ObjectNode line = JsonNodeFactory.instance.objectNode().put("event", event);
-    line.put("at_ms", latest.ms());
-    return latest.nth() == 0 ? line : line.put("nth", latest.nth());
+    return latest;
+  }
+
+  private ObjectNode line(String event) {
+    Moment at = now();
+    ObjectNode line =
+        JsonNodeFactory.instance.objectNode().put("event", event).put("at_ms", at.ms());
+    return at.nth() == 0 ? line : line.put("nth", at.nth());
   }
 
   private static ObjectNode list(ObjectNode line, String field, List<String> names) {

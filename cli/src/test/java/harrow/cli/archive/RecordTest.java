@@ -234,6 +234,30 @@ class RecordTest {
     assertThat(texts(export("hq"))).containsExactly("may we cross?", "no", "why?");
   }
 
+  /** B2192: the node had them all before the first was told, and the last just after the join. */
+  @Test
+  void whatARecorderHasMissedComesBetweenWhatItHeardBeforeAndAfter() throws IOException {
+    List<KeptMessage> orders = new ArrayList<>();
+    for (int seq = 1; seq <= 4; seq++) {
+      nowMs = seq <= 2 ? 2000 : 9010;
+      orders.add(message(seq, "" + seq, true, Optional.empty()));
+    }
+    nowMs = 5000;
+    try (Recorder hq = start("hq")) {
+      hq.on(live(orders.get(0)));
+      hq.on(new KeptEvent.Arrived(orders.get(0), "1"));
+    }
+    nowMs = 9000;
+    try (Recorder hq = start("hq")) {
+      nowMs = 9005;
+      hq.on(live(orders.get(3)));
+      nowMs = 9020;
+      orders.subList(1, 4).forEach(order -> hq.on(new KeptEvent.Arrived(order, "4")));
+    }
+
+    assertThat(texts(export("hq"))).containsExactly("1", "2", "3", "4");
+  }
+
   /** B2193. */
   @Test
   void aRecordThatIsBehindEndsWhenItLastHadAll() throws IOException {
