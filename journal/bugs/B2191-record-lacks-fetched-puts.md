@@ -8,4 +8,6 @@
 
 **Fix.** It watches, and writes each value whose stamp is above the last that it has of that key and author. The export knows a put by its stamp and content, so it is one entry however it reached each recorder. A watch that fails is a gap.
 
+A second model tester found that this recorded an expired value as its author's clearing. A node tells the two alike, so the entry now says that it may be either, unless a recorder had the clearing live.
+
 **Test.** `RecordTest.aPutIsOneEntryHoweverAndHoweverOftenItCame`.

@@ -13,6 +13,7 @@ import harrow.store.kept.LivePost;
 import harrow.store.kept.MessageId;
 import harrow.store.kept.Post;
 import harrow.store.kept.Recipients;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -92,6 +93,18 @@ public final class Tokens {
   /** A lost disk may have taken the only copy of a repeat's file with it. */
   public boolean lacksFileOf(Repeat repeat) {
     return posts.attachments.lacksFileOf(repeat.id);
+  }
+
+  /** Whether a later copy is for some device that the first is not for. */
+  public boolean reachesFurther(MessageId copy, Repeat repeat) {
+    return !namesFor(repeat.id).containsAll(namesFor(copy));
+  }
+
+  private Set<String> namesFor(MessageId id) {
+    return posts.feeds.find(id) instanceof Feed feed
+            && posts.feeds.entitlement.recipientsOf(feed, id.seq()) instanceof Recipients list
+        ? Set.copyOf(list.names())
+        : Set.of();
   }
 
   public static Body withToken(Body plain, String token) {

@@ -139,8 +139,11 @@ final class Recorder implements Closeable {
   }
 
   private void onStored(Value value) {
-    if (!progress.has(value)) {
+    if (!progress.has(value) && !value.unknown()) {
       ObjectNode line = line("value").put("from", value.author()).put("proved", true);
+      if (value.cleared() && value.revoked().isEmpty()) {
+        line.put("reason", "it was cleared, or has expired");
+      }
       write(line.setAll(ValueWords.json(value).retain(FIELDS)));
     }
   }

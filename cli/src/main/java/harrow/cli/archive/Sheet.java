@@ -96,7 +96,7 @@ final class Sheet implements Timeline.Sink {
         Stream.of(
             entry.path("reason").asText(),
             entry.path("missing_complete").asBoolean(true) ? "" : "more may be missing",
-            entry.path("cleared").asBoolean() ? "cleared" : "",
+            entry.path("cleared").asBoolean() && !entry.has("reason") ? "cleared" : "",
             entry.path("presumed").asBoolean() ? "presumed" : ""),
         ", ");
   }

@@ -115,7 +115,7 @@ final class Timeline implements Closeable {
     String recorder = source.progress.recorder;
     String identity =
         line.has("stamp")
-            ? sorted(shared(line.deepCopy()).remove(OF_LIVE_PUT))
+            ? sorted(shared(line.deepCopy()).remove(OF_LIVE_PUT).without("reason"))
             : line.has("id") ? sorted(shared(line.deepCopy())) : recorder + place.offset() + line;
     sightings.add(
         Hash.of("harrow archive entry", (source.progress.group + identity).getBytes(UTF_8)),
@@ -172,6 +172,10 @@ final class Timeline implements Closeable {
                       .put("by", seen.recorder())
                       .put("time", utc(seen.moment().ms())));
       addMarks(account, its);
+      if (isStored && !its.has("reason")) {
+        // A clearing that came live was no expiry.
+        entry.remove("reason");
+      }
       if (line.has("file") && !account.has("copy")) {
         addCopy(account, sourceOf(seen), line.path("id").asText());
       }

@@ -17,6 +17,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -63,13 +64,9 @@ public final class GetCommand implements Callable<Integer> {
     try (Client client = node.connect(_ -> {})) {
       // A node fetches only while it is in the group.
       NodeOption.await(client.visit(group));
-      KeptMessage message = await(client);
-      KeptWords.doubt(message).ifPresent(System.err::println);
-      long bytes =
-          message
-              .file()
-              .orElseThrow(() -> new IOException(id + " is a message without a file"))
-              .bytes();
+      Optional<KeptMessage> message = await(client);
+      message.flatMap(KeptWords::doubt).ifPresent(System.err::println);
+      long bytes = message.flatMap(KeptMessage::file).map(KeptFile::bytes).orElse(0L);
       try (OutputStream stream = Files.newOutputStream(partial, StandardOpenOption.CREATE_NEW);
           ProgressBar bar = new ProgressBar()) {
         file =
@@ -80,7 +77,7 @@ public final class GetCommand implements Callable<Integer> {
                     id,
                     stream,
                     Duration.ofSeconds(waitS),
-                    done -> bar.show("received", done, bytes));
+                    done -> bar.show("received", done, Math.max(done, bytes)));
       }
     }
     try (FileChannel whole = FileChannel.open(partial, StandardOpenOption.WRITE)) {
@@ -95,9 +92,10 @@ public final class GetCommand implements Callable<Integer> {
 
   /**
    * A node that has only just come into the group may have yet to hear of the message, or be
-   * fetching it. It looks in the log, since a follower is told only in the author's order.
+   * fetching it. It looks in the log, since a follower is told only in the author's order. No log
+   * has a repeat under a token, so for one of those it returns nothing.
    */
-  private KeptMessage await(Client client) throws IOException, InterruptedException {
+  private Optional<KeptMessage> await(Client client) throws IOException, InterruptedException {
     Duration patience = Duration.ofSeconds(waitS);
     long held = -1;
     for (long grewNs = System.nanoTime(); ; ) {
@@ -112,7 +110,9 @@ public final class GetCommand implements Callable<Integer> {
         }
       }
       if (search.found instanceof KeptMessage message) {
-        return message;
+        return Optional.of(message);
+      } else if (client.keeping().receipts(group, id).handle((_, none) -> none == null).join()) {
+        return Optional.empty();
       }
       grewNs = search.isPending && search.held > held ? System.nanoTime() : grewNs;
       held = search.held;

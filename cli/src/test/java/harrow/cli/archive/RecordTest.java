@@ -218,6 +218,24 @@ class RecordTest {
         .containsExactly("v#1 [hq, valley]");
   }
 
+  /** B2191: a node tells a value that has expired as it does one that was cleared. */
+  @Test
+  void onlyAClearingThatCameLiveIsCalledOne() throws IOException {
+    Payload none = new Payload.Text("");
+    Value value = new Value("ops", "ford", new Stamp("17"), "cy", true, none, Optional.empty());
+    try (Recorder hq = start("hq");
+        Recorder valley = start("valley")) {
+      hq.on(new StoreEvent.Changed(value));
+      valley.on(new StoreEvent.Live((Event.Message) plain(1, "", true), value));
+    }
+
+    assertThat(sheet("hq")).map(row -> row.get("note")).contains("it was cleared, or has expired");
+    assertThat(sheet("hq", "valley"))
+        .filteredOn(row -> row.get("event").equals("value"))
+        .map(row -> row.get("note"))
+        .containsExactly("cleared");
+  }
+
   /** B2192. */
   @Test
   void plainAndKeptMessagesKeepTheOrderOfTheirViewThoughTheRecorderWasHeldUp() throws IOException {

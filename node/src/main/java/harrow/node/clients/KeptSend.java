@@ -183,10 +183,14 @@ final class KeptSend implements StoreQueue.Write<Tokens.Sent> {
     Tokens.Sent sent = disk.tokens().once(request.once(), body, manifest, anew);
     if (sent instanceof Tokens.Repeat repeat && manifest != null) {
       if (disk.tokens().lacksFileOf(repeat)) {
-        // No client is told of this copy. It only brings the file to the first one's recipients.
+        // To the first one's recipients this copy only brings the file.
         Body copied = Tokens.withToken(body, request.once());
         LivePost supply = disk.writer().send(copied, asked.priority(), manifest, 0);
-        disk.live().onOutcome(supply.id(repeat.id().author()));
+        author = repeat.id().author();
+        if (disk.tokens().reachesFurther(supply.id(author), repeat)) {
+          return new Tokens.First(supply, Recall.PARTIAL);
+        }
+        disk.live().onOutcome(supply.id(author));
       }
       disk.writer().abandon(manifest.upload()::equals);
     }
