@@ -2,6 +2,7 @@ package harrow.node.clients;
 
 import harrow.store.Replicas;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,11 @@ public interface Store {
 
   /** A read sees only what is on the disk, and is answered after every write that it sees. */
   <T> void read(Function<Replicas, T> work, Consumer<Answer<T>> done);
+
+  /** That group is in use, and so must stay in the store's memory. */
+  default void hold(String group) {}
+
+  default void releaseAllBut(Set<String> groups) {}
 
   /** Gives the answers that have come, and whatever else the store has said. */
   void poll(Replicas.Outputs outputs);

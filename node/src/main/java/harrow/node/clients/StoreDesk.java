@@ -25,7 +25,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,9 +53,6 @@ final class StoreDesk implements Bulk.Listener {
   private final Authors authors;
   private final Entropy entropy;
   private final Map<String, GroupStore> groups = new LinkedHashMap<>();
-
-  /** The same groups, for the store's thread. Any other may leave its memory. */
-  private final Set<String> inUse = ConcurrentHashMap.newKeySet();
 
   private final Map<String, Tenure> tenures = new HashMap<>();
   private @Nullable Map<String, Integer> revoked;
@@ -237,7 +233,7 @@ final class StoreDesk implements Bulk.Listener {
       }
       pages.serve();
       if (groups.values().removeIf(GroupStore::endIfIdle)) {
-        inUse.retainAll(groups.keySet());
+        store.releaseAllBut(groups.keySet());
       }
     }
   }
@@ -246,7 +242,6 @@ final class StoreDesk implements Bulk.Listener {
     return Math.min(Math.max(dueUs, restsUntilUs), store.dueUs(nowUs));
   }
 
-  /** It comes before any other job, so its first also says which groups are in use. */
   @SuppressWarnings("ReferenceEquality") // The list can be long, and is replaced when it changes.
   private void followRevocations() {
     Map<String, Integer> latest = bulk.revoked();
@@ -257,7 +252,6 @@ final class StoreDesk implements Bulk.Listener {
       var sparing = bulk.sparing();
       store.write(
           replicas -> {
-            replicas.keepInMemory(inUse::contains);
             replicas.lose(lost);
             replicas.spare(sparing);
             replicas.revoke(latest);
@@ -290,7 +284,7 @@ final class StoreDesk implements Bulk.Listener {
     }
     GroupStore at = new GroupStore(this, group);
     groups.put(group, at);
-    inUse.add(group);
+    store.hold(group);
     wake();
     return at;
   }

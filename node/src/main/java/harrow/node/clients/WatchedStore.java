@@ -4,6 +4,7 @@ import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.store.Replicas;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -65,6 +66,16 @@ final class WatchedStore implements Store {
       lookUs = NEVER;
       done.accept(answer);
     };
+  }
+
+  @Override
+  public void hold(String group) {
+    store.hold(group);
+  }
+
+  @Override
+  public void releaseAllBut(Set<String> groups) {
+    store.releaseAllBut(groups);
   }
 
   @Override

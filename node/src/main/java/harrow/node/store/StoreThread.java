@@ -15,7 +15,9 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -58,6 +60,8 @@ public final class StoreThread implements Store, AutoCloseable {
 
   /** The caller bounds the jobs that it has open, and each gives one answer. */
   private final BlockingQueue<Job<?>> jobs = new LinkedBlockingQueue<>();
+
+  private final Set<String> inUse = ConcurrentHashMap.newKeySet();
 
   private final Queue<Consumer<Replicas.Outputs>> answers = new ConcurrentLinkedQueue<>();
   private final Map<String, Long> warnedUs = new HashMap<>();
@@ -150,6 +154,16 @@ public final class StoreThread implements Store, AutoCloseable {
     }
   }
 
+  @Override
+  public void hold(String group) {
+    inUse.add(group);
+  }
+
+  @Override
+  public void releaseAllBut(Set<String> groups) {
+    inUse.retainAll(groups);
+  }
+
   private void serve() {
     MachineTime clocks = time.get();
     Consumer<String> warnings = line -> warnSparingly(clocks.elapsedUs().getAsLong(), line);
@@ -159,6 +173,7 @@ public final class StoreThread implements Store, AutoCloseable {
       Replicas replicas =
           new Replicas(
               () -> identity, storage, Limits.DEFAULT, new Deferred(answers::add), warnings);
+      replicas.keepInMemory(inUse::contains);
       long keepTimeUs = storage.nowUs() + KEEP_TIME_US;
       long dueUs = NEVER;
       HeapTrimmer heap = HeapTrimmer.ofThisProcess();

@@ -186,6 +186,21 @@ class TokensTest extends KeptCamp {
     assertThat(unread(bo)).as("a gap for the file").isEmpty();
   }
 
+  /** B2185: such a copy must not be answered as one that sends nothing. */
+  @Test
+  void aCopyThatIsForANewcomerTooIsKnownToReachFurther() {
+    meet(List.of(ana, bo), List.of());
+    once(ana, "17", "go");
+    Tokens.Repeat repeat = (Tokens.Repeat) once(ana, "17", "go");
+    MessageId same = send(ana, "go").id("ana");
+    meet(List.of(ana, bo, cy), List.of());
+    MessageId wider = send(ana, "go").id("ana");
+
+    assertThat(List.of(same, wider))
+        .map(copy -> ana.with(it -> it.kept().tokens().reachesFurther(copy, repeat)))
+        .containsExactly(false, true);
+  }
+
   /** B2185. */
   @Test
   void aRepeatNeedsNoRoomForItsFile() {
