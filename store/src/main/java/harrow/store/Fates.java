@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * An author's word on what has become of the latest numbers of one feed. It comes with a {@link
@@ -34,17 +35,21 @@ record Fates(long firstSeq, long lastSeq, Spans expired) {
     Map<Long, Spans> expired = new HashMap<>();
     latest.forEach(feed -> expired.put(feed.key(), feed.gone.highest(MAX_RANGES)));
     long nowUs = posts.records.nowUs();
-    // Some are held beyond their time, for readers or until the next sweep.
-    posts.rows.dueBy(
-        nowUs + AuthorOrder.READING_US,
+    Predicate<PostStorage.Row> noteIfOver =
         row -> {
           if (expired.get(row.feed()) instanceof Spans numbers
               && posts.feeds.find(row.feed()) instanceof Feed feed
+              && !feed.inFlight.contains(row.seq())
               && HeldPost.of(feed, row).leftUs(nowUs) == 0) {
             numbers.add(row.seq());
           }
           return true;
-        });
+        };
+    // Some are held beyond their time: for readers, until the next sweep, or for their turn.
+    posts.rows.dueBy(nowUs + AuthorOrder.READING_US, noteIfOver);
+    if (posts.rows.firstDueUsOfWaiting(self) <= nowUs) {
+      posts.rows.waiting(self, noteIfOver);
+    }
     Map<Long, Fates> all = new TreeMap<>();
     for (Feed feed : latest) {
       all.put(feed.header.nonce(), of(feed, expired.getOrDefault(feed.key(), new Spans())));

@@ -94,16 +94,19 @@ final class ValueJudge {
         at ->
             stayed.contains(at.device())
                 && at.isBefore(at.device().equals(caughtUp.device()) ? views.getFirst() : entered)
-                && (entered.fact().first() || wasInAnotherView(at, entered));
+                && (entered.fact().first() || wasInAnEarlierView(at, entered));
     for (Seen lacking : lacking(caughtUp.client(), caughtUp, held)) {
       findings.add(FALSE_CAUGHT_UP.of("%s, without %s", caughtUp, lacking.at));
     }
   }
 
   /** No client need have seen a later view begin. What is put in it may still be on its way. */
-  private boolean wasInAnotherView(Entry<?> at, Entry<Fact.View> view) {
+  private boolean wasInAnEarlierView(Entry<?> at, Entry<Fact.View> view) {
     return history.viewAt(at.device(), at) instanceof Entry<Fact.View> its
-        && !its.fact().id().equals(view.fact().id());
+        && !its.fact().id().equals(view.fact().id())
+        && history.all(Fact.View.class).stream()
+            .filter(it -> it.device().equals(at.device()) && at.isBefore(it))
+            .anyMatch(it -> it.fact().id().equals(view.fact().id()));
   }
 
   private void judgeEnd(String device) {
