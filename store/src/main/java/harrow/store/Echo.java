@@ -108,6 +108,12 @@ final class Echo {
     return first;
   }
 
+  /** The members of the first view, as of the one after it if there has been one. */
+  Past afterFirst() {
+    return new Past(
+        Math.min(first.number + 1, present().number), first.id, first.members, first.enteredUs);
+  }
+
   Past present() {
     return views.isEmpty() ? Past.NONE : views.getLast();
   }

@@ -196,7 +196,7 @@ final class Exchange {
     if (gathered == Gathered.CLOCKS
         && echo.lacking(echo.first()).findAny().isEmpty()
         && leastOf(partners.stream().filter(this::isOfFirstView)) == Gathered.RECORDS
-        && second.isDone(echo, sourcesOf(partners.stream()))) {
+        && second.isDone(echo)) {
       gathered = Gathered.RECORDS;
     }
     for (Partner partner : partners) {
@@ -280,6 +280,13 @@ final class Exchange {
 
   boolean canBeSpared() {
     return detours.canSpareThisNode(view.id());
+  }
+
+  /** Whether all that it lacks of its first view lies on other members' disks that hang. */
+  boolean awaitsOnlyHungDisks() {
+    return gathered == Gathered.CLOCKS
+        && echo.lacking(echo.afterFirst()).findAny().isPresent()
+        && echo.lacksOnlyHung(echo.afterFirst());
   }
 
   boolean hasPulledAll() {

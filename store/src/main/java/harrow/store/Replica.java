@@ -99,6 +99,7 @@ public final class Replica {
   private long retryUs = NEVER;
   private boolean overflowChanged;
   private boolean recovered;
+  private boolean awaitsHungDisk;
   private long restUs;
   private long restUntilUs;
   private long sweepUs;
@@ -294,7 +295,7 @@ public final class Replica {
             && exchange.gathered() == Gathered.RECORDS
             && !records.refusesValues
             && !records.shelf.hasDamaged(),
-        trouble() == null && !isServed && readers.awaitsHungDisk()
+        trouble() == null && (awaitsHungDisk || (!isServed && readers.awaitsHungDisk()))
             ? "another member's disk is not answering"
             : trouble());
   }
@@ -411,7 +412,8 @@ public final class Replica {
   /** All that was done since the last commit is on the disk. */
   void onCommit() {
     kept.onCommit();
-    if (readers.takeChange()) {
+    if (readers.takeChange() || awaitsHungDisk != exchange.awaitsOnlyHungDisks()) {
+      awaitsHungDisk = exchange.awaitsOnlyHungDisks();
       context.outputs().changed(records.group);
     }
     if (overflowChanged) {

@@ -99,14 +99,15 @@ final class SecondEcho {
    * Whether all have answered this node. Nobody can enter a later view before this one has had its
    * first.
    */
-  boolean isDone(Echo echo, List<Echo.Sources> firstEcho) {
+  boolean isDone(Echo echo) {
     if (!isDone && first instanceof Bulk.View entered) {
-      Stream<Echo.Sources> answers =
+      isDone =
           entered.id() == view.id()
-              ? partners.stream()
-                  .map(each -> new Echo.Sources(view.id(), answeredBy(each, own), new BitSet()))
-              : firstEcho.stream().filter(part -> part.view() != entered.id());
-      isDone = echo.covers(answers.toList());
+              ? echo.covers(
+                  partners.stream()
+                      .map(each -> new Echo.Sources(view.id(), answeredBy(each, own), new BitSet()))
+                      .toList())
+              : echo.lacking(echo.afterFirst()).findAny().isEmpty();
     }
     return isDone;
   }

@@ -12,6 +12,7 @@ import harrow.protocol.api.Payload;
 import harrow.protocol.api.Priority;
 import harrow.protocol.bulk.Piece;
 import harrow.protocol.bulk.Piece.Topic;
+import harrow.store.HungDisk;
 import harrow.store.RecentlyLive;
 import harrow.store.Replica;
 import harrow.store.kept.Body;
@@ -266,6 +267,26 @@ class BarrierTest extends KeptCamp {
     camp.link(ana, bo, cy);
     camp.settle();
     assertThat(ana.page().caughtUp()).isTrue();
+  }
+
+  @Test
+  void aDiskThatHangsBetweenTheTwoEchoesDoesNotLeaveAReaderWithoutAWord() {
+    cy.tell(replica -> replica.beginMembership(1));
+    camp.link(ana, bo);
+    camp.settle();
+    bo.tamper = piece -> Piece.isOf(Topic.HUNG, piece) ? piece : new byte[0];
+    camp.link(cy, ana);
+    assertThat(cy.page().caughtUp()).isFalse();
+    camp.settle();
+
+    meet(List.of(ana, bo, cy), List.of());
+    var hung = new HungDisk(Camp.GROUP, bo);
+    hung.onNeighbours(List.copyOf(bo.links.keySet()));
+    for (int step = 0; step < 100; step++) {
+      var _ = hung.advance(camp.nowUs, true);
+      camp.runFor(HOP_US);
+    }
+    assertThat(cy.page()).matches(page -> page.caughtUp() || page.failure() != null);
   }
 
   @Test
