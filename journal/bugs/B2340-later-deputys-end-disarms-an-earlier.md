@@ -1,13 +1,11 @@
-# B2340: the end of a later deputy disarmed an earlier one
+# B2340: the end of a later deputy disarms an earlier one (open)
 
 **Found by** the model tester of the operator's tools.
 
-**How it showed.** Two deputies had a name, and the later was ended. `announce` then refused the earlier one's revocation of a stolen device, and said untruly that it had been ended.
+**How it showed.** Two deputies had a name, and the later was ended. `announce` then refused the earlier one's revocation, and said untruly that it had been ended.
 
-**Cause.** An end voids all generations up to its warrant's, and a node keeps only the highest for a name. It could not tell whether the earlier deputy had been ended too.
+**Cause.** An end voids all generations up to its warrant's, and a node keeps only the highest for a name. It cannot tell whether the earlier deputy was ended first.
 
-**Fix.** An end may name a range of earlier warrants that stay in office. When one of those is ended, the authority signs the wider end again with a smaller range, which supersedes it. To refuse only the very warrant that an end names was simpler, but would have let every earlier ended deputy revoke again.
+**Fix.** None stands. To refuse only the very warrant that was ended would let every earlier ended deputy revoke again. The end would have to list the deputies that stay in office, which is a new form of statement. That was built, and undone: a second model tester showed that an authority restored from before an earlier end then put the stolen deputy back in office at every node, which is worse. A node would have to keep every end of a name. For now the end says which deputy loses which names, and `announce` gives the true reason.
 
-**Cost.** Such an end is 8 bytes longer, and ae18ae94 does not read it. If an ended deputy lies between two in office, only the earlier of those keeps the name, and the command says so. What the earlier deputy issues is still void.
-
-**Test.** `CaTest.anEarlierDeputyCanRevokeUntilItsOwnEnd`, and `DeputyEndTest.theEndOfALaterDeputyLeavesAnEarlierOneAbleToRevoke`.
+**Test.** `DeputyEndTest.theEndOfALaterDeputyLeavesAnEarlierOneAbleToRevoke` is expected to fail. `CaTest.theEndOfALaterDeputySaysWhatAnEarlierOneLoses`.

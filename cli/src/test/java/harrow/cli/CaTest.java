@@ -385,23 +385,12 @@ class CaTest {
   }
 
   @Test
-  void anEarlierDeputyCanRevokeUntilItsOwnEnd() throws IOException {
-    succeed("appoint ~/ca north --groups ops-* --out ~ ben");
+  void theEndOfALaterDeputySaysWhatAnEarlierOneLoses() {
+    succeed("appoint ~/ca north --groups ops-* --out ~ ana ben");
     succeed("appoint ~/ca south --groups ops-* --out ~ ben");
-    succeed("revoke ~/north ben --out ~");
-    Revocation norths = revocationOfBen();
-    succeed("revoke ~/south ben --out ~/by-south");
 
-    succeed("revoke ~/ca --deputy south --keep ben --out ~/ended");
-    Revocation first = revocationOf("ended/ben");
-    succeed("revoke ~/ca --deputy north --out ~/ended");
-    Revocation second = revocationOf("ended/ben");
-
-    assertThat(first.endsSignerOf(revocationOf("by-south/ben"))).isTrue();
-    assertThat(first.endsSignerOf(norths)).isFalse();
-    assertThat(second.endsSignerOf(norths)).isTrue();
-    assertThat(second.supersedes(first)).isTrue();
-    assertThat(second.spares(identity("keys/ben").credential())).isTrue();
+    assertThat(run("revoke ~/ca --deputy south --keep ben --out ~").err())
+        .contains("north was appointed earlier", "revoke for ben:");
   }
 
   @Test

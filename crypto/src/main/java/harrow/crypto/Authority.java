@@ -36,9 +36,7 @@ public final class Authority {
     // valid. Nor may it vouch for what a key has signed.
     return Revocation.parse(encoded)
         .filter(it ->
-            ((it.generation() + 1) % Credential.BLOCK == 0
-                    && !it.sparesKeys()
-                    && !it.leavesDeputies())
+            ((it.generation() + 1) % Credential.BLOCK == 0 && !it.sparesKeys())
                 || Statement.signedBy(publicKey, encoded))
         .filter(it -> {
           // Any warrant for a name lets its deputy revoke it for ever (R8).

@@ -249,12 +249,7 @@ public final class CertificateAuthority {
 
   Revocation signRevocation(String name, int generation, List<PublicKeys> spared) {
     Optional<Warrant> warrant = warrantFor(name, 0, List.of());
-    return Revocation.sign(key, warrant, name, generation, spared, InOffice.NONE);
-  }
-
-  private Revocation signEnd(Warrant ended, List<PublicKeys> spared, InOffice earlier) {
-    return Revocation.sign(
-        key, Optional.empty(), ended.name(), ended.lastGeneration(), spared, earlier);
+    return Revocation.sign(key, warrant, name, generation, spared);
   }
 
   /** Makes a deputy for these names. It is told the keys of those that are in use. */
@@ -307,11 +302,6 @@ public final class CertificateAuthority {
    *     an earlier version gave it a new key.
    */
   public Kept keep(Warrant warrant, List<Credential> held) {
-    return keep(warrant, held, InOffice.NONE);
-  }
-
-  /** The same, where earlier deputies for that name go on. */
-  public Kept keep(Warrant warrant, List<Credential> held, InOffice earlier) {
     requireNoDeputy();
     String name = warrant.name();
     Credential brought = Collections.max(held, Credential.BY_RANK);
@@ -321,7 +311,7 @@ public final class CertificateAuthority {
         latestOf(name).filter(it -> it.isLaterOfSameDevice(brought)).orElse(brought);
     held.forEach(ledger::requireUnrevoked);
     List<PublicKeys> spared = held.stream().map(Credential::keys).distinct().sorted().toList();
-    Revocation end = signEnd(warrant, spared, earlier);
+    Revocation end = signRevocation(name, warrant.lastGeneration(), spared);
     if (!end.covers(latest)) {
       return new Kept(end, latest);
     }
@@ -335,7 +325,7 @@ public final class CertificateAuthority {
    * A deputy's end for a name that has been issued again here since the appointment, and whose
    * device therefore goes on. Empty for any other name.
    */
-  public Optional<Revocation> keepIfIssuedSince(Warrant warrant, InOffice earlier) {
+  public Optional<Revocation> keepIfIssuedSince(Warrant warrant) {
     requireNoDeputy();
     LedgerEntry entry = entryOf(warrant.name());
     if (!entry.isInUse()
@@ -345,7 +335,7 @@ public final class CertificateAuthority {
       return Optional.empty();
     }
     List<PublicKeys> spared = entry.keys().stream().toList();
-    return Optional.of(signEnd(warrant, spared, earlier));
+    return Optional.of(signRevocation(warrant.name(), warrant.lastGeneration(), spared));
   }
 
   /** Whether that name has since been given to another deputy, or kept at another's end. */

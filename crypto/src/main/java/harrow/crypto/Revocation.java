@@ -13,9 +13,8 @@ import java.util.Optional;
  * only if its signature was checked, or made, by this process.
  *
  * <p>The authority or a deputy revokes a name {@linkplain #FOR_EVER for ever}. A deputy's end voids
- * only as far as its warrant goes, and may list keys whose device is kept, and earlier deputies
- * that stay {@link InOffice}. Earlier versions signed lower generations, and gave the name to a
- * replacement beyond them.
+ * only as far as its warrant goes, and may list keys whose device is kept. Earlier versions signed
+ * lower generations, and gave the name to a replacement beyond them.
  */
 public final class Revocation {
   /** The end of a block, and beyond every generation that any version has issued. */
@@ -32,17 +31,13 @@ public final class Revocation {
   private final int generation;
   private final List<byte[]> spared = new ArrayList<>();
 
-  private final InOffice inOffice;
-
   private Revocation(byte[] encoded, ByteBuffer fields) {
     this.encoded = encoded;
     name = Names.checkNode(Statement.getText(fields));
     generation = fields.getInt();
-    while (fields.remaining() >= PublicKeys.DIGEST_BYTES && spared.size() < MAX_SPARED) {
+    while (fields.hasRemaining() && spared.size() < MAX_SPARED) {
       spared.add(Statement.getBytes(fields, PublicKeys.DIGEST_BYTES));
     }
-    inOffice =
-        fields.hasRemaining() ? new InOffice(fields.getInt(), fields.getInt()) : InOffice.NONE;
   }
 
   static Revocation sign(
@@ -50,21 +45,15 @@ public final class Revocation {
       Optional<Warrant> warrant,
       String name,
       int generation,
-      List<PublicKeys> spared,
-      InOffice inOffice) {
+      List<PublicKeys> spared) {
     if (spared.size() > MAX_SPARED) {
       throw new IllegalArgumentException("at most " + MAX_SPARED + " keys of a name can be kept");
     }
     int size = 1 + Names.checkNode(name).length() + Integer.BYTES;
-    boolean leavesSome = !inOffice.equals(InOffice.NONE);
-    size += leavesSome ? InOffice.BYTES : 0;
     ByteBuffer fields = ByteBuffer.allocate(size + spared.size() * PublicKeys.DIGEST_BYTES);
     Statement.putText(fields, name);
     fields.putInt(generation);
     spared.forEach(each -> fields.put(each.digest()));
-    if (leavesSome) {
-      fields.putInt(inOffice.first()).putInt(inOffice.last());
-    }
     return parse(Statement.REVOCATION.sign(key, fields, warrant)).orElseThrow();
   }
 
@@ -119,12 +108,10 @@ public final class Revocation {
     if (generation != other.generation) {
       return generation > other.generation;
     }
-    if (spared.size() != other.spared.size()) {
-      return spared.size() > other.spared.size();
-    }
-    int order = InOffice.BY_AGE.compare(inOffice, other.inOffice);
     // The authority's kind is the lower byte.
-    return order == 0 ? Arrays.compare(encoded, other.encoded) < 0 : order > 0;
+    return spared.size() == other.spared.size()
+        ? Arrays.compare(encoded, other.encoded) < 0
+        : spared.size() > other.spared.size();
   }
 
   /** Whether this is the authority's, and ends the deputy that has signed the other. */
@@ -133,7 +120,7 @@ public final class Revocation {
         && Statement.REVOCATION.warrantIn(encoded).isEmpty()
         && Statement.REVOCATION
             .warrantIn(other.encoded)
-            .filter(warrant -> warrant.lastGeneration() <= generation && !inOffice.has(warrant))
+            .filter(warrant -> warrant.lastGeneration() <= generation)
             .isPresent();
   }
 
@@ -148,10 +135,6 @@ public final class Revocation {
   /** Whether it says that the name's device is lost, and not just that its deputy has ended. */
   public boolean isLoss() {
     return !sparesKeys() && !supersedesOnly(generation);
-  }
-
-  boolean leavesDeputies() {
-    return !inOffice.equals(InOffice.NONE);
   }
 
   public boolean sparesKeys() {

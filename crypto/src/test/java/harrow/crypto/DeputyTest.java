@@ -80,7 +80,7 @@ class DeputyTest {
   @Test
   void itCannotSpareAKeyItself() {
     List<PublicKeys> own = List.of(DeviceKey.create(entropy).publicKeys());
-    Revocation forged = Revocation.sign(key, Optional.of(warrant), "cho", 999, own, InOffice.NONE);
+    Revocation forged = Revocation.sign(key, Optional.of(warrant), "cho", 999, own);
 
     assertThat(authority.checkRevocation(forged.encode())).isEmpty();
   }
@@ -139,7 +139,6 @@ class DeputyTest {
   }
 
   private byte[] revocation(String name, int generation) {
-    return Revocation.sign(key, Optional.of(warrant), name, generation, List.of(), InOffice.NONE)
-        .encode();
+    return Revocation.sign(key, Optional.of(warrant), name, generation, List.of()).encode();
   }
 }

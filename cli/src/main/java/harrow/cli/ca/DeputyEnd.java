@@ -1,5 +1,6 @@
 package harrow.cli.ca;
 
+import harrow.cli.front.Words;
 import harrow.crypto.CertificateAuthority;
 import harrow.crypto.CertificateAuthority.Kept;
 import harrow.crypto.Credential;
@@ -13,10 +14,12 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -56,9 +59,6 @@ final class DeputyEnd {
   private final List<String> issuedSince = new ArrayList<>();
   private final List<String> revoked = new ArrayList<>();
 
-  /** The names that each other deputy can no longer revoke. */
-  private final Map<String, List<String>> disarmed = new TreeMap<>();
-
   void check(CommandLine command) {
     if (!isWanted() && (restLost || !lost.isEmpty() || !devices.isEmpty())) {
       throw new ParameterException(command, "--keep, --lost and --rest-lost go with --deputy");
@@ -75,8 +75,7 @@ final class DeputyEnd {
       return List.of();
     }
 
-    Deputies all = new Deputies(directory, ca.authority(), deputies);
-    Map<String, Warrant> warrants = all.ended();
+    Map<String, Warrant> warrants = warrantsOf(ca, directory);
     for (String name : lost) {
       requireAmong(warrants.keySet(), name);
       var _ = ca.revokeUnchecked(name);
@@ -87,13 +86,12 @@ final class DeputyEnd {
     for (Warrant warrant : warrants.values()) {
       String name = warrant.name();
       if (held.get(name) instanceof List<Credential> credentials) {
-        Kept kept = ca.keep(warrant, credentials, all.before(warrant));
+        Kept kept = ca.keep(warrant, credentials);
         Enrolment.requireOwn(out.resolve(name), kept.credential());
         successors.add(kept.credential());
         ends.add(kept.end());
       } else if (!restLost
-          && ca.keepIfIssuedSince(warrant, all.before(warrant)).orElse(null)
-              instanceof Revocation end) {
+          && ca.keepIfIssuedSince(warrant).orElse(null) instanceof Revocation end) {
         issuedSince.add(name);
         ends.add(end);
       } else if (restLost || isRevoked(ca, name) || isLostByDefault(ca, warrant)) {
@@ -101,10 +99,6 @@ final class DeputyEnd {
         ends.add(ca.revokeUnchecked(name));
       } else {
         undecided.add(name);
-      }
-      if (!isRevoked(ca, name)) {
-        all.disarmedBy(warrant)
-            .forEach(it -> disarmed.computeIfAbsent(it, _ -> new ArrayList<>()).add(name));
       }
     }
     if (!undecided.isEmpty()) {
@@ -133,6 +127,21 @@ final class DeputyEnd {
 
   private static boolean isRevoked(CertificateAuthority ca, String name) {
     return ca.ledger().get(name) instanceof LedgerEntry entry && entry.revoked().coversAll();
+  }
+
+  private Map<String, Warrant> warrantsOf(CertificateAuthority ca, Path directory)
+      throws IOException {
+    BinaryOperator<Warrant> wider =
+        BinaryOperator.maxBy(Comparator.comparingInt(Warrant::lastGeneration));
+    Map<String, Warrant> byName = new TreeMap<>();
+    for (String deputy : deputies) {
+      Path record = WarrantFiles.ofDeputy(directory, deputy);
+      if (Files.notExists(record)) {
+        throw new IOException(directory + " has appointed no deputy called " + deputy);
+      }
+      WarrantFiles.load(record, ca.authority()).forEach(it -> byName.merge(it.name(), it, wider));
+    }
+    return byName;
   }
 
   private Map<String, List<Credential>> credentialsOfKept(
@@ -184,8 +193,6 @@ final class DeputyEnd {
     if (!revoked.isEmpty()) {
       say.println("revoked for ever: " + String.join(" ", revoked));
     }
-    disarmed.forEach((deputy, names) ->
-        say.println(deputy + " can no longer revoke: " + String.join(" ", names)));
     if (!issuedSince.isEmpty()) {
       say.println("kept, under the credential last issued here: " + String.join(" ", issuedSince));
     }
@@ -195,6 +202,29 @@ final class DeputyEnd {
       say.println(
           "kept %s, with groups %s: once the end is announced, it needs the files in %s"
               .formatted(each.name(), String.join(" ", each.grants()), home));
+    }
+  }
+
+  /** An end voids all the generations below its warrant too, which earlier deputies have. */
+  void warnOfEarlierDeputies(CertificateAuthority ca, Path directory, PrintWriter err)
+      throws IOException {
+    Map<String, Warrant> ended = warrantsOf(ca, directory);
+    for (String other : isWanted() ? WarrantFiles.deputiesOf(directory) : List.<String>of()) {
+      List<String> names =
+          WarrantFiles.hasEnded(directory, other)
+              ? List.of()
+              : WarrantFiles.load(WarrantFiles.ofDeputy(directory, other), ca.authority()).stream()
+                  .filter(it ->
+                      ended.get(it.name()) instanceof Warrant later
+                          && later.lastGeneration() >= it.lastGeneration())
+                  .map(Warrant::name)
+                  .filter(name -> !isRevoked(ca, name))
+                  .toList();
+      if (!names.isEmpty()) {
+        err.println(
+            "warning: %s was appointed earlier, and can no longer sign or revoke for %s: appoint a new deputy for those"
+                .formatted(other, Words.list(names)));
+      }
     }
   }
 

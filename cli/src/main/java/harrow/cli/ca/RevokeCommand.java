@@ -111,7 +111,7 @@ final class RevokeCommand implements Callable<Integer> {
         write(revocation, ca.authority());
       }
       deputyEnd.markEnded(directory);
-
+      deputyEnd.warnOfEarlierDeputies(ca, directory, spec.commandLine().getErr());
       return revoked;
     }
   }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.crypto.Credential;
 import harrow.crypto.Entropy;
-import harrow.crypto.InOffice;
 import harrow.crypto.Warrant;
 import harrow.node.clients.KeptRequest;
 import harrow.node.clients.Notice;
@@ -94,7 +93,7 @@ class NarrowedGrantTest {
     saveWhileCutOff();
     Warrant warrant = appoint();
     takeBoatsAway();
-    byte[] end = region.ca.keepIfIssuedSince(warrant, InOffice.NONE).orElseThrow().encode();
+    byte[] end = region.ca.keepIfIssuedSince(warrant).orElseThrow().encode();
 
     cho.switchboard().protocol().revoke(region.nowUs, end);
     region.cutOff.clear();

@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import harrow.crypto.CertificateAuthority;
 import harrow.crypto.CertificateAuthority.Kept;
 import harrow.crypto.Identity;
-import harrow.crypto.InOffice;
 import harrow.crypto.Revocation;
 import harrow.crypto.Warrant;
 import harrow.protocol.api.Status;
@@ -98,14 +97,10 @@ class DeputyEndTest {
   }
 
   @Test
+  @OpenBug(id = "B2340", failsWith = "a deputy in office")
   void theEndOfALaterDeputyLeavesAnEarlierOneAbleToRevoke() {
     Warrant later = appoint("ben").warrants().getFirst();
-    int norths = north.warrants().getFirst().lastGeneration();
-    ana.revoke(
-        mesh.ca
-            .keep(later, List.of(ben.credential()), new InOffice(norths, norths))
-            .end()
-            .encode());
+    ana.revoke(mesh.ca.keep(later, List.of(ben.credential())).end().encode());
 
     Throwable refusal = catchThrowable(() -> ana.revoke(north.revoke("ben").encode()));
 
