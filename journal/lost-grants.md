@@ -11,6 +11,8 @@
 
 **The invariant.** Whatever a device has begun under a credential, it can finish until that credential is revoked. Its clients cannot join or visit the group, unless they have just resigned from it.
 
+**What the first form leaked.** A second model tester found that such a visit could hear and speak without end, and that `log` showed what was kept for the device afterwards. `Switchboard.barTo` now stops every send and every reading but receipts, and the visit is told no message. Until it leaves, the node still fetches what is kept for it, and signs for that.
+
 **Where the credential comes from.** The node notes each that it runs with in its state directory, and `install` notes the one that it replaces. `peers` often has it too, which serves devices that were stranded before this.
 
 **What changed in the protocol.** A member's entry is now proved by any later credential of the same run, and not only by one of the same block, since a deputy's name is issued again beyond the warrant. A revocation can then void the entry and leave the link valid. So a peer that learns of it forgets the earlier credential, and resets the link.

@@ -130,6 +130,8 @@ public final class Receipts {
 
   private long partsAt(String device, Feed ofMessage, Attachment copy) {
     return posts.attachments.partsOf(ofMessage, copy) instanceof Feed parts
+            // Its holders have signed for parts that have since expired everywhere.
+            && (parts.count > 0 || parts.had.size() == 0)
         ? storedBy(parts, device).size()
         : 0;
   }

@@ -95,6 +95,18 @@ public final class Tokens {
     return posts.attachments.lacksFileOf(repeat.id);
   }
 
+  /**
+   * A copy that ended before the first would take its file away, or stand in for it too briefly.
+   */
+  public void requireOutlasts(Repeat repeat, Body copy) {
+    long leftUs = new PostReader(posts).held(repeat.id).leftUs(records.nowUs());
+    if (copy.keepS() * SECOND < leftUs - SECOND) {
+      throw new Refusal(
+          "this node lacks the file of %s; to supply it, keep it for at least %d s"
+              .formatted(repeat.id.text(), leftUs / SECOND));
+    }
+  }
+
   /** Whether a later copy is for some device that the first is not for. */
   public boolean reachesFurther(MessageId copy, Repeat repeat) {
     return !namesFor(repeat.id).containsAll(namesFor(copy));

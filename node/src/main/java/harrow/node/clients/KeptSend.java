@@ -185,6 +185,7 @@ final class KeptSend implements StoreQueue.Write<Tokens.Sent> {
       if (disk.tokens().lacksFileOf(repeat)) {
         // To the first one's recipients this copy only brings the file.
         Body copied = Tokens.withToken(body, request.once());
+        disk.tokens().requireOutlasts(repeat, copied);
         LivePost supply = disk.writer().send(copied, asked.priority(), manifest, 0);
         author = repeat.id().author();
         if (disk.tokens().reachesFurther(supply.id(author), repeat)) {

@@ -45,6 +45,8 @@ public final class Session {
   /** The group that it has last had the device leave. */
   String resigned = "";
 
+  private final Set<String> deafTo = new HashSet<>(0);
+
   Session(long id, Outlet outlet) {
     this.id = id;
     this.outlet = outlet;
@@ -202,8 +204,20 @@ public final class Session {
       hearsKept.remove(left.group());
       mayHaveLeft = true;
     }
-    if (connected) {
+    if (connected
+        && (deafTo.isEmpty()
+            || !(notice instanceof Notice.Message(var message)
+                && deafTo.contains(message.group())))) {
       outlet.tell(notice);
+    }
+  }
+
+  /** G17: a visit that only winds a group up is told none of its messages. */
+  void setDeaf(String group, boolean on) {
+    if (on) {
+      deafTo.add(group);
+    } else {
+      deafTo.remove(group);
     }
   }
 

@@ -47,7 +47,9 @@ final class StoreRequests {
         }
       }
       case StoreRequest.Watch _ -> {
-        if (desk.switchboard.holds(session, group)) {
+        if (desk.switchboard.barTo(group) instanceof String bar) {
+          session.tell(new Notice.FromStore(group, new StoreNotice.WatchFailed(bar)));
+        } else if (desk.switchboard.holds(session, group)) {
           desk.engage(group).watch(session);
         } else {
           session.tell(
@@ -61,6 +63,9 @@ final class StoreRequests {
   private void inquire(Inquiry<?> inquiry) {
     if (desk.switchboard.hasStopped()) {
       inquiry.onStopped();
+    } else if (!(inquiry instanceof Inquiry.Tallies)
+        && desk.switchboard.barTo(inquiry.group) instanceof String bar) {
+      inquiry.session.tell(new Notice.Rejected(bar, inquiry.group, inquiry.ref));
     } else if (desk.pages.admit(inquiry) instanceof String reason) {
       inquiry.session.tell(new Notice.Rejected(reason, inquiry.group, inquiry.ref));
     } else {

@@ -160,6 +160,11 @@ public final class Switchboard {
     isLost = isNoLongerGranted;
   }
 
+  /** Why no client may speak in that group or read it, even on a visit; null if they may. */
+  @Nullable String barTo(String group) {
+    return isLost.test(group) ? LOST + group : null;
+  }
+
   /** Ends the node's membership of a group, and puts its clients out. The device still belongs. */
   public void vacate(long nowUs, String group, String reason) {
     if (seats.get(group) instanceof Seat seat) {
@@ -254,7 +259,9 @@ public final class Switchboard {
     } else if (!openJoins.hasRoomFor(session, group)) {
       session.tell(new Notice.Rejected(Joins.TOO_MANY, group, null));
     } else {
-      session.wantKept(group, request.kept());
+      boolean wantsKept = request.kept() && !isLost.test(group);
+      session.setDeaf(group, isLost.test(group));
+      session.wantKept(group, wantsKept);
       boolean isUnsaid = request.after().equals(Optional.of(Position.UNSAID));
       boolean seemsNew = isUnsaid && !returns.mayBeReturning(group, request.passing());
       if (!seemsNew) {
@@ -268,8 +275,8 @@ public final class Switchboard {
         returns.doubt(nowUs, session, group);
       }
       // A join that was refused must leave nothing behind.
-      session.wantKept(group, request.kept() && seat.holds(session));
-      if (store != null && request.kept() && seat.holds(session)) {
+      session.wantKept(group, wantsKept && seat.holds(session));
+      if (store != null && wantsKept && seat.holds(session)) {
         store.onConsumer(session, request);
       }
       if (seat.holds(session)) {
@@ -339,6 +346,8 @@ public final class Switchboard {
     if (seat == null || !seat.holds(session)) {
       sends.refuse(
           group, send, shutdown.hasBegun() ? STOPPING : "join " + group + " before sending to it");
+    } else if (barTo(group) instanceof String bar) {
+      sends.refuse(group, send, bar);
     } else if (size > Payload.MAX_BYTES) {
       sends.refuse(
           group, send, "the payload is " + size + " bytes; the limit is " + Payload.MAX_BYTES);

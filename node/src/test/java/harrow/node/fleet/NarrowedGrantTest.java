@@ -14,6 +14,7 @@ import harrow.node.fleet.Region.Device;
 import harrow.protocol.api.Payload;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -114,11 +115,48 @@ class NarrowedGrantTest {
         .getFirst();
   }
 
+  @Test
+  void norReadWhatIsKeptForItAfterwards() {
+    takeBoatsAway();
+    cho.join("boats", false).ask(new Request.ForStore(new KeptRequest.Keep(order(), 60, "", null)));
+    var reader = ben.join("ops", false);
+    region.run(MINUTE / 2);
+
+    reader.told.clear();
+    reader.ask(new Request.ForStore(new KeptRequest.Log("boats", "log")));
+    reader.ask(new Request.ForStore(new KeptRequest.Follow("boats", "follow", null)));
+    region.run(MINUTE / 6);
+
+    assertThat(reader.told).hasSize(2).allMatch(Notice.Rejected.class::isInstance);
+  }
+
+  @Test
+  void aVisitToMakeItsLeaveKnownNeitherHearsNorSpeaks() {
+    takeBoatsAway();
+    var member = cho.join("boats", false);
+    var visitor = ben.join("ops", false);
+    visitor.ask(new Request.Resign("boats", "leave"));
+    visitor.ask(new Request.Join("boats", Optional.empty(), true));
+    region.run(MINUTE);
+
+    member.ask(order());
+    visitor.ask(order());
+    region.run(MINUTE / 6);
+
+    assertThat(ben.memberships()).contains("boats");
+    assertThat(visitor.told).noneMatch(Notice.Message.class::isInstance);
+    assertThat(member.told).filteredOn(Notice.Message.class::isInstance).hasSize(1);
+  }
+
+  private static Request.Send order() {
+    return new Request.Send("boats", "1", new Payload(new byte[] {1}, false));
+  }
+
   private void saveWhileCutOff() {
     region.cutOff.add("port");
     region.run(MINUTE);
-    Request.Send send = new Request.Send("boats", "1", new Payload(new byte[] {1}, false));
-    ben.join("boats", false).ask(new Request.ForStore(new KeptRequest.Keep(send, 3600, "", null)));
+    ben.join("boats", false)
+        .ask(new Request.ForStore(new KeptRequest.Keep(order(), 3600, "", null)));
     region.run(MINUTE);
   }
 

@@ -203,6 +203,21 @@ class TokensTest extends KeptCamp {
 
   /** B2185. */
   @Test
+  void aCopyThatWouldEndBeforeTheFirstSuppliesNothing() {
+    once(ana, "17", "go");
+    Tokens.Repeat repeat = (Tokens.Repeat) once(ana, "17", "go");
+    Body brief = new Body(new Payload("go".getBytes(UTF_8), true), 25, "", null);
+
+    assertThatThrownBy(() ->
+            ana.with(it -> {
+              it.kept().tokens().requireOutlasts(repeat, brief);
+              return true;
+            }))
+        .hasMessageContaining("at least 3");
+  }
+
+  /** B2185. */
+  @Test
   void aRepeatNeedsNoRoomForItsFile() {
     camp.limits = new Limits(1 << 20, 1 << 20, 1 << 20, 1 << 20);
     restart(ana);
