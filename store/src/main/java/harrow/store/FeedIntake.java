@@ -41,12 +41,18 @@ final class FeedIntake {
 
   private record Unproved(Post post, long leftUs, long freshUntilUs) {}
 
+  private record Introduced(Feed feed, Recipients recipients) {}
+
   private final Kept kept;
   private final Slack slack;
   private final List<Unproved> run = new ArrayList<>();
   private int runBytes;
   private @Nullable Recipients list;
   private @Nullable Digest current;
+
+  /** A feed that would take another's place. Its state follows, and shows whether it should. */
+  private @Nullable Introduced undecided;
+
   private long position;
 
   FeedIntake(Kept kept, Slack slack) {
@@ -75,9 +81,30 @@ final class FeedIntake {
     Recipients recipients =
         list != null && list.id().equals(id) ? list : posts.feeds.entitlement.find(id);
     feed.activeUs = posts.records.nowUs() - Feed.OFFERED_US;
-    return recipients != null && posts.feeds.add(feed, recipients, Posts.SLACK)
+    if (recipients == null) {
+      return refuse(feed);
+    } else if (posts.feeds.isCrowded(author.name())) {
+      undecided = new Introduced(feed, recipients);
+      return Effect.NONE;
+    }
+    return add(new Introduced(feed, recipients));
+  }
+
+  private Effect add(Introduced it) {
+    return kept.posts().feeds.add(it.feed, it.recipients, Posts.SLACK)
         ? Effect.GAIN
-        : refuse(feed);
+        : refuse(it.feed);
+  }
+
+  /** Takes the undecided feed, if that is the current one, unless it is empty and of no use. */
+  private Effect decide(long activeUs, long nowUs) {
+    Introduced it = undecided;
+    undecided = null;
+    return it != null
+            && it.feed.id.equals(current)
+            && (activeUs == nowUs || kept.posts().feeds.isWorthAPlace(it.feed, activeUs))
+        ? add(it)
+        : Effect.NONE;
   }
 
   private void moveTo(Query.Follow query, Feed feed) {
@@ -92,8 +119,9 @@ final class FeedIntake {
     long expiredSeq = in.upTo(Spans.MAX_SEQ);
     long nowUs = posts.records.nowUs();
     long activeUs = nowUs - in.upTo(Integer.MAX_VALUE) * SECOND;
+    Effect decided = decide(activeUs, nowUs);
     if (!(posts.feeds.find(current) instanceof Feed feed)) {
-      return Effect.NONE;
+      return decided;
     }
     moveTo(query, feed);
     long before = feed.fingerprint(true);
@@ -111,7 +139,7 @@ final class FeedIntake {
     }
     return goesFurther || before != feed.fingerprint(true) || wasDormant != feed.isDormant(nowUs)
         ? Effect.GAIN
-        : Effect.NONE;
+        : decided;
   }
 
   /** Returns whether a device that may not hold the feed has news of it to pass on (H11). */

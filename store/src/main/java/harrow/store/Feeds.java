@@ -1,5 +1,7 @@
 package harrow.store;
 
+import static harrow.protocol.station.Agenda.SECOND;
+
 import harrow.store.kept.Digest;
 import harrow.store.kept.MessageId;
 import harrow.store.kept.Recipients;
@@ -37,6 +39,13 @@ final class Feeds {
   private static final int MAX_FEEDS = 8192;
 
   private static final int MAX_FEEDS_OF_AUTHOR = 1024;
+
+  /** Nodes date a feed's last use a little differently, which must not pass for a later use. */
+  private static final long LATER_US = 60 * SECOND;
+
+  /** An empty file goes first, since no gap rests on it. */
+  private static final Comparator<Feed> FIRST_TO_GO =
+      Comparator.comparing((Feed feed) -> !feed.isFile()).thenComparingLong(feed -> feed.activeUs);
 
   /** What one author's feeds come to. */
   private static final class Share {
@@ -135,12 +144,34 @@ final class Feeds {
     if (count < most) {
       return true;
     }
-    Optional<Feed> idlest =
-        feeds.get().stream()
-            .filter(feed -> feed.count == 0)
-            .min(Comparator.comparingLong(feed -> feed.activeUs));
+    Optional<Feed> idlest = firstToGo(feeds.get());
     idlest.ifPresent(this::remove);
     return idlest.isPresent();
+  }
+
+  private static Optional<Feed> firstToGo(Collection<Feed> feeds) {
+    return feeds.stream().filter(feed -> feed.count == 0).min(FIRST_TO_GO);
+  }
+
+  /** Whether a new feed of that author would take another's place. */
+  boolean isCrowded(String author) {
+    return isCrowdedBy(author) || size >= Posts.SLACK * MAX_FEEDS;
+  }
+
+  private boolean isCrowdedBy(String author) {
+    return shareOf(author).feeds >= Posts.SLACK * MAX_FEEDS_OF_AUTHOR;
+  }
+
+  /**
+   * Whether a feed that is empty at a neighbour, and was last used then, is worth another's place.
+   * If each were, two nodes would teach each other what they have just forgotten, for ever.
+   */
+  boolean isWorthAPlace(Feed empty, long activeUs) {
+    String author = empty.author.name();
+    return !empty.isFile()
+        && firstToGo(isCrowdedBy(author) ? allOf(author) : all())
+            .filter(other -> other.isFile() || other.activeUs + LATER_US < activeUs)
+            .isPresent();
   }
 
   void remove(Feed feed) {

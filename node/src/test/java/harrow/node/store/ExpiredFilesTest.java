@@ -1,5 +1,6 @@
 package harrow.node.store;
 
+import static harrow.protocol.station.Agenda.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -7,6 +8,7 @@ import harrow.node.store.Camp.Node;
 import harrow.protocol.api.Payload;
 import harrow.protocol.api.Priority;
 import harrow.store.Limits;
+import harrow.store.PostReader;
 import harrow.store.PostWriter;
 import harrow.store.kept.Body;
 import harrow.store.kept.LivePost;
@@ -36,6 +38,30 @@ class ExpiredFilesTest extends KeptCamp {
     camp.settle();
 
     assertThat(held(bo)).hasSize(51).contains("evacuate");
+  }
+
+  /** B2218. */
+  @Test
+  void nodesThatHaveForgottenDifferentFeedsComeToRest() {
+    camp.link(ana, bo);
+    for (int batch = 0; batch < 8; batch++) {
+      if (batch == 3) {
+        camp.cut(ana, bo);
+      }
+      sendFiles(ana, 300, 0, 2);
+      camp.settle();
+    }
+    camp.link(ana, bo);
+    camp.runFor(30 * SECOND);
+
+    camp.takeTraffic();
+    camp.settle();
+    assertThat(camp.takeTraffic()).isZero();
+
+    sendFiles(ana, 1, 100, HOUR_S);
+    camp.runFor(30 * SECOND);
+    var id = ((PostReader.Message) after(bo, null).entries().getLast()).id();
+    assertThat(bo.with(it -> it.kept().reader().file(id, 0)).heldBytes()).isEqualTo(100);
   }
 
   @Test
