@@ -1,0 +1,124 @@
+package harrow.protocol.field;
+
+import static harrow.protocol.station.Agenda.MS;
+import static harrow.protocol.station.Agenda.SECOND;
+import static harrow.protocol.station.Promised.HEAL_US;
+import static harrow.protocol.station.Promised.SPLIT_US;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.protocol.api.Payload;
+import harrow.protocol.api.Send;
+import harrow.protocol.network.Node;
+import harrow.protocol.roster.Rank;
+import harrow.protocol.station.Contact;
+import harrow.testing.OpenBug;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A key comes in time however much is offered. Here that is several times what a link carries. */
+class BacklogBeforeKeyTest {
+  private static final int UPLINK_BYTES_PER_SECOND = 625_000;
+  private static final Payload MESSAGE = new Payload(new byte[30_000], false);
+  private static final long SEND_EVERY_US = 100 * MS;
+
+  private final Field field = new Field(1);
+
+  /** Those that send and must agree, best first. */
+  private final List<Machine> members = new ArrayList<>();
+
+  private List<String> groups = List.of();
+  private int sends;
+
+  @Test
+  @OpenBug(id = "B2500", failsWith = "ms until one key without the head")
+  void aSiteHasAKeyInTimeWhenItsHeadIsRevoked() {
+    form(8, 3, 5);
+    Machine head =
+        members.stream().filter(each -> each.site.equals("site-1")).findFirst().orElseThrow();
+    offerFor(10 * SECOND);
+    assertThat(haveOneKey()).as("whole before the revocation").isTrue();
+
+    members.remove(head);
+    members.getFirst().revoke(head);
+
+    assertThat(msUntilOneKey())
+        .as("ms until one key without the head")
+        .isLessThanOrEqualTo(SPLIT_US / MS);
+  }
+
+  @Test
+  @OpenBug(id = "B2501", failsWith = "ms until one key with the root")
+  void allHaveOneKeyInTimeWhenTheirRootResumes() {
+    form(4, 2, 2, 2, 2);
+    Machine root = members.getFirst();
+    offerFor(10 * SECOND);
+    members.remove(root);
+    root.freeze(true);
+    assertThat(msUntilOneKey())
+        .as("ms until the root is put out")
+        .isLessThanOrEqualTo(SPLIT_US / MS);
+    offerFor(3 * SECOND);
+
+    root.freeze(false);
+    members.addFirst(root);
+
+    assertThat(msUntilOneKey())
+        .as("ms until one key with the root")
+        .isLessThanOrEqualTo(HEAL_US / MS);
+  }
+
+  /** Sites of those sizes, 60 ms apart, share so many groups whose root is at the first. */
+  private void form(int groupCount, int... sizes) {
+    field.farUs = 30 * MS;
+    for (int site = 0; site < sizes.length; site++) {
+      field.uplinkRates.put("site-" + site, UPLINK_BYTES_PER_SECOND);
+      for (int i = 0; i < sizes[site]; i++) {
+        members.add(field.add("n" + members.size(), "site-" + site));
+      }
+    }
+    groups =
+        IntStream.iterate(0, i -> i + 1)
+            .mapToObj(i -> "g" + i)
+            .filter(
+                group -> members.stream().min(byRank(group)).orElseThrow().site.equals("site-0"))
+            .limit(groupCount)
+            .toList();
+    members.sort(byRank(groups.getFirst()));
+    Machine root = members.getFirst().start();
+    members.stream().skip(1).forEach(member -> member.start(root));
+    members.forEach(member -> groups.forEach(member::join));
+    field.run(2 * HEAL_US);
+    field.await(0, "one view of each group", this::haveOneKey);
+  }
+
+  private static Comparator<Machine> byRank(String group) {
+    return Comparator.comparingLong(
+        member -> Rank.of(group, new Contact(member.name, member.site, member.address())));
+  }
+
+  /** It gives up after three times the longest deadline. */
+  private long msUntilOneKey() {
+    long beganUs = field.nowUs();
+    while (!haveOneKey() && field.nowUs() - beganUs < 3 * HEAL_US) {
+      offerFor(SEND_EVERY_US);
+    }
+    return (field.nowUs() - beganUs) / MS;
+  }
+
+  private boolean haveOneKey() {
+    return groups.stream().allMatch(group -> Node.shareView(group, members));
+  }
+
+  private void offerFor(long forUs) {
+    for (long endUs = field.nowUs() + forUs; field.nowUs() < endUs; field.run(SEND_EVERY_US)) {
+      for (Machine member : members) {
+        String group = groups.get(Math.floorMod(field.entropy.nextLong(), groups.size()));
+        member.engine().send(member.clockUs(), group, new Send(++sends, 1, MESSAGE, 30_000, 0));
+      }
+      field.machines.forEach(Machine::forgetEvents);
+    }
+  }
+}
