@@ -8,6 +8,6 @@
 
 **Fix.** Its note of the first now has the uptime until which the token has surely not run out. Before then any copy is a repeat, whatever its date.
 
-**Left.** A recipient that has rebooted in between has only the signed times. Its own wall clock was rejected as a second witness: on a machine without a battery that stands still while it is off, and next week's order would be hidden. A loss is worse than a repeat.
+**Left, and still open.** A recipient that has rebooted in between has only the signed times. Its own wall clock was rejected as a second witness: on a machine without a battery that stands still while it is off, and next week's order would be hidden. A loss is worse than a repeat.
 
-**Test.** `TokensTest.aRepeatFromAClockThatIsDaysFastIsToldOnce`.
+**Test.** `TokensTest.aRepeatFromAClockThatIsDaysFastIsToldOnce`. For what is left, `RebootedRecipientTest.soIsOneFromAClockThatIsDaysFast` is expected to fail.

@@ -18,6 +18,7 @@ import harrow.store.Limits;
 import harrow.store.PostReader;
 import harrow.store.Unread;
 import harrow.store.kept.MessageId;
+import harrow.testing.OpenBug;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -411,6 +412,33 @@ class LeftOutTest {
     heal();
 
     assertThat(toldTo(reader)).containsExactly("order");
+  }
+
+  /** Only ana knows of eve's first join, and ana is away when eve meets the author. */
+  @Test
+  @OpenBug(id = "B2257", failsWith = "(?s)what comes first.*but was: \"cancel\"")
+  void oneWhoseStateIsFromBeforeItsFirstJoinIsToldOfWhatItSkips() {
+    Switchboard eve = net.add("eve");
+    useDisk(eve, "eve");
+    net.join(eve).awaitMembers(2);
+    pass(2);
+    keep("go");
+    pass(2);
+    disks.get("eve").close();
+    net.cutOff.add(net.ana);
+    net.cutOff.remove(cy);
+    eve = net.restartLast("eve", false);
+    useDisk(eve, "eve");
+    Client reader =
+        net.join(eve).ask(new Request.ForStore(new KeptRequest.Follow(GROUP, "follow", null)));
+    eve.protocol().seek(net.nowUs, Address.v4(0x0a000004, 7400));
+    author.awaitMembers(2);
+    keep("cancel");
+    pass(30);
+    heal();
+
+    assertThat(toldTo(reader)).as("it was owed both").contains("go", "cancel");
+    assertThat(toldTo(reader).getFirst()).as("what comes first").isEqualTo(GAP);
   }
 
   private Client arrive() {

@@ -164,6 +164,13 @@ final class Pair {
     return start(identities.get(name), host, 1, remembers ? memories.get(host) : Memory.EMPTY);
   }
 
+  /** Returns what gives the node that was added last its present memory again, at a restart. */
+  Runnable backUpLast() {
+    int host = nodes.size();
+    Memory then = memories.get(host);
+    return () -> memories.put(host, then);
+  }
+
   private Switchboard start(Identity identity, int host, int peer, Memory memory) {
     var settings =
         new Engine.Settings(identity, address(host), "", List.of(address(peer)), List.of())

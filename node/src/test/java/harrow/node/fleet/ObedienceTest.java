@@ -14,6 +14,7 @@ import harrow.node.fleet.Answer.Result;
 import harrow.node.fleet.Instruction.Given;
 import harrow.node.fleet.Region.Device;
 import harrow.node.store.InlineStore;
+import harrow.testing.OpenBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -247,6 +248,26 @@ class ObedienceTest {
     region.run(2 * HEAL_US);
 
     assertThat(answerTo(leave).result()).isEqualTo(Result.DONE);
+  }
+
+  @Test
+  @OpenBug(id = "B2344", failsWith = "(?s)after the later instruction.*boats")
+  void norDoesTheSlowClockOfACoordinatorThatIsRestoredMeanwhile() {
+    north.kill();
+    assertThat(answerTo(hq.instruct(ana, "boats", JOIN)).result()).isEqualTo(Result.DONE);
+    ana.kill();
+    ana.fleet = "fleet.port";
+    hq.kill();
+    hq.emptyState();
+    hq.wallErrorUs = -120 * MINUTE;
+    hq.start();
+
+    Given leave = hq.instruct(ana, "boats", LEAVE);
+    ana.start();
+    region.run(2 * HEAL_US);
+
+    assertThat(answerTo(leave).result()).isIn(Result.DONE, Result.OVERTAKEN);
+    assertThat(ana.groups()).as("after the later instruction").containsExactly("ops");
   }
 
   @Test

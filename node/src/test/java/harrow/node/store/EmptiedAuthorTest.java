@@ -15,6 +15,7 @@ import harrow.store.kept.Lineage;
 import harrow.store.kept.LivePost;
 import harrow.store.kept.MessageId;
 import harrow.store.kept.Post;
+import harrow.testing.OpenBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
@@ -167,6 +168,46 @@ class EmptiedAuthorTest extends KeptCamp {
     camp.link(ana, bo, cy);
     camp.settle();
     assertThat(message(bo, "next").unordered()).isFalse();
+  }
+
+  @Test
+  void aRunWhoseStoreIsReplacedReplacesItsLostMessage() throws IOException {
+    sendAroundAReplacementOfTheStore();
+
+    assertOnlyTheLaterStands();
+  }
+
+  @Test
+  @OpenBug(id = "B2259", failsWith = "(?s)once its author has met both.*\"go\"")
+  void soDoesOneWhoseStoreIsReplacedTwice() throws IOException {
+    sendAroundAReplacementOfTheStore();
+    replaceStore("lost again");
+
+    assertOnlyTheLaterStands();
+  }
+
+  private void sendAroundAReplacementOfTheStore() throws IOException {
+    deliver(ana, send(ana, "go", HOUR_S, "order"), bo);
+    replaceStore("lost");
+    deliver(ana, send(ana, "cancel", HOUR_S, "order"), cy);
+  }
+
+  /** Its node runs on. */
+  private void replaceStore(String aside) throws IOException {
+    camp.settle();
+    Files.move(ana.home, ana.home.resolveSibling(aside));
+    ana.storage.rollBack();
+    camp.settle();
+    meet(List.of(ana, bo, cy), List.of());
+    assertThat(held(ana)).isEmpty();
+  }
+
+  private void assertOnlyTheLaterStands() {
+    camp.link(bo, ana, cy);
+    camp.settle();
+    camp.settle();
+    assertThat(held(ana)).contains("cancel");
+    assertThat(held(bo)).as("once its author has met both").containsExactly("cancel");
   }
 
   @Test

@@ -1,0 +1,46 @@
+package harrow.node.store;
+
+import static harrow.protocol.station.Agenda.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.protocol.api.Payload;
+import harrow.store.Tokens;
+import harrow.store.kept.Body;
+import harrow.store.kept.LivePost;
+import harrow.testing.OpenBug;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
+/** H14: an author repeats a send from an emptied disk, to a recipient that has rebooted since. */
+class RebootedRecipientTest extends KeptCamp {
+  @Test
+  void aRepeatIsToldOnce() throws IOException {
+    assertToldOnce(0);
+  }
+
+  @Test
+  @OpenBug(id = "B2186", failsWith = "(?s)both copies.*\"go\", \"go\"")
+  void soIsOneFromAClockThatIsDaysFast() throws IOException {
+    assertToldOnce(48L * HOUR_S * SECOND);
+  }
+
+  private void assertToldOnce(long authorsErrorUs) throws IOException {
+    deliver(ana, sendOnce(), bo);
+    bo.reboot();
+    empty(ana, authorsErrorUs);
+    var _ = sendOnce();
+
+    camp.link(ana, bo, cy);
+    camp.settle();
+
+    assertThat(told(bo)).as("once it has both copies").containsExactly("go");
+  }
+
+  private LivePost sendOnce() {
+    Body body = new Body(new Payload("go".getBytes(UTF_8), true), HOUR_S, "", null);
+    Tokens.Sent sent =
+        ana.with(it -> it.kept().tokens().once("17", body, null, whole -> send(ana, it, whole)));
+    return ((Tokens.First) sent).live();
+  }
+}
