@@ -31,9 +31,15 @@ final class Repeats {
    *
    * @param sureUntilUs a {@link Freshness}: until then its author has surely not forgotten the
    *     token
+   * @param cameWallUs this node's wall clock when it came
    */
   private record Use(
-      MessageId message, long timeUs, long keepS, long sureUntilUs, List<Copy> copies) {}
+      MessageId message,
+      long timeUs,
+      long keepS,
+      long sureUntilUs,
+      long cameWallUs,
+      List<Copy> copies) {}
 
   /** Overflow, of these or of the uses, notes nothing, which can only let a repeat through. */
   final TokenNotes notes;
@@ -63,7 +69,8 @@ final class Repeats {
     }
     if (id - firstId < USES && !notes.isFull()) {
       long sureUs = Tokens.sureUntilUs(freshUntilUs);
-      Use first = new Use(message, post.timeUs(), post.body().keepS(), sureUs, List.of());
+      Use first =
+          new Use(message, post.timeUs(), post.body().keepS(), sureUs, records.wallUs(), List.of());
       notes.add(id, encode(first), records.nowUs() + leftUs + Tokens.GRACE_US);
     }
     return false;
@@ -84,12 +91,14 @@ final class Repeats {
   }
 
   /**
-   * Within one boot this node's uptime shows that, whatever any clock says. A note outlives its
-   * token at a node that was off, so there it goes by the author's times.
+   * Within one boot this node's uptime shows that, whatever the author's clock says, unless its own
+   * says that the machine has stood still. A note outlives its token at a node that was off, so
+   * there it goes by the author's times.
    */
   private boolean isSameUse(Post post, Use use) {
     long keepS = use.timeUs < post.timeUs() ? use.keepS : post.body().keepS();
-    return records.nowUs() < use.sureUntilUs
+    boolean isRecent = records.wallUs() - use.cameWallUs < use.keepS * SECOND + Tokens.GRACE_US;
+    return (records.nowUs() < use.sureUntilUs && isRecent)
         || Math.abs(post.timeUs() - use.timeUs) < keepS * SECOND + Tokens.GRACE_US;
   }
 
@@ -114,6 +123,7 @@ final class Repeats {
   private byte[] encode(Use use) {
     Writer out = new Writer(48).id(use.message.nonce()).number(use.message.seq());
     out.number(use.timeUs).number(use.keepS).blob(Freshness.save(use.sureUntilUs, records.shelf));
+    out.id(use.cameWallUs);
     for (Copy copy : use.copies) {
       copy.feed.write(out);
       out.number(copy.parts);
@@ -133,6 +143,7 @@ final class Repeats {
             in.number(),
             in.number(),
             in.remaining() > 0 ? Freshness.load(in.blob(), records.shelf) : Freshness.UNKNOWN,
+            in.remaining() > 0 ? in.id() : 0,
             new ArrayList<>());
     while (in.remaining() > 0) {
       use.copies.add(new Copy(Digest.read(in), in.upTo(Attachment.MAX_BYTES)));

@@ -240,6 +240,20 @@ class TokensTest extends KeptCamp {
     assertThat(told(bo)).containsExactly("go");
   }
 
+  /** B2219. */
+  @Test
+  void aRecipientWhoseUptimeStoodStillIsToldNextWeeksOrder() throws IOException {
+    deliver(ana, ((Tokens.First) once(ana, "monday", "go")).live(), bo);
+    bo.wallErrorUs = 8 * DAY_S * 1_000_000L;
+    empty(ana, bo.wallErrorUs);
+    once(ana, "monday", "go");
+
+    camp.link(ana, bo, cy);
+    camp.settle();
+
+    assertThat(told(bo)).containsExactly("go", "go");
+  }
+
   /** B2187. */
   @Test
   void aTokenThatTheClockSaysHasRunOutIsMarkedOnlyIfThatCannotBeRefuted() {
