@@ -158,6 +158,10 @@ final class Programs {
         case Notice.Message(Event.Message it)
             when it.payload().stored() && !LivePost.isIn(it.payload()) ->
             see(LiveRecord.of(it.payload()).record(), true);
+        // The socket gives only the key and the stamp of one that is dropped.
+        case Notice.FromStore(String _, StoreNotice.Value(var it))
+            when it.dropped() && it.record().lacksPayload() ->
+            note(new Fact.Value(it.record().draft().key(), it.record().stamp().text(), "", false));
         case Notice.FromStore(String _, StoreNotice.Value it) -> see(it.value().record(), false);
         case Notice.FromStore it when it.notice() == StoreNotice.Mark.CAUGHT_UP ->
             note(new Fact.CaughtUp());
