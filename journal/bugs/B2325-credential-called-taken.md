@@ -11,3 +11,5 @@
 **Cost.** Such a credential still needs a restart, and `assign` exits with 1 until then. The instruction is about 500 bytes longer.
 
 **Test.** `ObedienceTest.aCredentialThatOutlastsADeputyIsDoneOnlyOnceTheDeviceRunsWithIt` and `oneThatDropsAGrantIsNotCalledTaken`; `RosterTest.aNodeStartsOnSettingsThatOnlyACarriedCredentialGrants`.
+
+**The first fix lost the pass.** A second model tester installed a granted credential over a carried one. The next start dropped the carried one as outdated, and its pass with it, so the device could use no relay. The pass now stays. `ObedienceTest` has the case.

@@ -9,3 +9,5 @@
 **Test.** `FeedTest`.
 
 **Found by** the model tester of TAK and the archive.
+
+**The first fix dropped too much.** A second model tester sent 1,500 tracks at once over an idle link of 600 ms, and the same half never crossed: the window alone used up their 2 s. While outcomes come within 1.5 s and nothing is refused, a position now waits up to 10 s. `FeedTest.aBurstCrossesWholeOnAWayThatIsLongAndNotFull`.

@@ -132,6 +132,12 @@ public final class Identity {
     return new Identity(key, next, authority, its, peers, List.of(), earlier);
   }
 
+  /** With that pass, if it has none and that one goes with its credential. */
+  public Identity orWithPass(byte[] passFile) {
+    Optional<Pass> its = pass.or(() -> Pass.open(passFile, key, credential, authority));
+    return new Identity(key, credential, authority, its, peers, wider, earlier);
+  }
+
   /**
    * Credentials that it had before, the latest first. They grant groups that it has since lost, and
    * serve only to leave those, and to hand over what it has saved there (G17).

@@ -20,6 +20,12 @@ final class Positions {
   /** It outlasts most changes of view. A position that has waited longer is not worth sending. */
   private static final long HOLD_MS = 2000;
 
+  /** A way that confirms a whole window within this is long at worst, and not full. */
+  private static final long SWIFT_MS = 1500;
+
+  /** On such a way only the window holds a burst back, so its tail may wait this long. */
+  private static final long BURST_MS = 10_000;
+
   /** For all that wait, as {@link Shares}. Overflow drops the new one. */
   private static final long WAITING_BYTES = 16 << 20;
 
@@ -32,12 +38,17 @@ final class Positions {
   private static final int USUAL_WINDOW = 64;
   private static final int MOST_WINDOW = Client.WINDOW / 2;
 
-  private record Report(Cot event, long untilMs) {}
+  private record Report(Cot event, long readMs) {}
 
   private static final class Sender {
     final SequencedMap<String, Report> waiting = new LinkedHashMap<>();
     int window = USUAL_WINDOW;
     int open;
+    boolean wasLastSwift;
+
+    long untilMs(Report report) {
+      return report.readMs + (wasLastSwift && window >= USUAL_WINDOW ? BURST_MS : HOLD_MS);
+    }
 
     /**
      * The window grows while it holds positions back and they arrive in time, and halves with each
@@ -80,7 +91,7 @@ final class Positions {
     picture.show(event, source, event.lifetime());
     Sender sender = senders.computeIfAbsent(source, _ -> new Sender());
     if (waitingBytes.take(source, event.bytes(), WAITING_BYTES)) {
-      Report report = new Report(event, nowMs.getAsLong() + HOLD_MS);
+      Report report = new Report(event, nowMs.getAsLong());
       if (sender.waiting.put(event.uid(), report) instanceof Report replaced) {
         waitingBytes.add(source, -replaced.event.bytes());
       }
@@ -107,7 +118,8 @@ final class Positions {
   }
 
   private void send(Source source, Sender sender, Report report) {
-    long holdMs = report.untilMs - nowMs.getAsLong();
+    long sentMs = nowMs.getAsLong();
+    long holdMs = Math.min(HOLD_MS, sender.untilMs(report) - sentMs);
     if (holdMs <= 0) {
       return;
     }
@@ -118,7 +130,8 @@ final class Positions {
             .send(xml, Duration.ofMillis(holdMs))
             .thenAccept(wentOut -> {
               count(sender, xml, -1);
-              sender.adapt(wentOut, nowMs.getAsLong() < report.untilMs);
+              sender.wasLastSwift = wentOut && nowMs.getAsLong() - sentMs < SWIFT_MS;
+              sender.adapt(wentOut, nowMs.getAsLong() < sender.untilMs(report));
               offer(source, sender);
               launch();
             });
@@ -142,7 +155,7 @@ final class Positions {
     long now = nowMs.getAsLong();
     senders.forEach((source, sender) -> {
       for (Report report : List.copyOf(sender.waiting.values())) {
-        if (report.untilMs <= now) {
+        if (sender.untilMs(report) <= now) {
           sender.waiting.remove(report.event.uid());
           waitingBytes.add(source, -report.event.bytes());
         }

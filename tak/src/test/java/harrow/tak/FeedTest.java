@@ -138,6 +138,24 @@ class FeedTest extends PlayedGroup {
   }
 
   @Test
+  void aBurstCrossesWholeOnAWayThatIsLongAndNotFull() throws Malformed {
+    for (int i = 0; i < 1500; i++) {
+      ana.send(position(i, ""));
+    }
+
+    int crossed = 0;
+    while (!sent.isEmpty()) {
+      List<Sent> open = List.copyOf(sent);
+      sent.clear();
+      pass(800);
+      open.forEach(each -> each.wentOut().complete(true));
+      crossed += open.size();
+    }
+
+    assertThat(crossed).isEqualTo(1500);
+  }
+
+  @Test
   void thePictureIsBoundedInBytesAndNotInLetters() {
     for (int i = 0; i < 700; i++) {
       heard(position(i, "Ж".repeat(29_000)));

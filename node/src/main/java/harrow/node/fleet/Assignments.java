@@ -64,12 +64,13 @@ public record Assignments(
 
   /** What the device starts as: with the credential that it was sent, unless it has a later. */
   public Identity over(Identity installed) {
+    byte[] carried = new byte[0];
     try {
-      return credential
-          .map(it -> installed.restartedWith(it, Base64.getDecoder().decode(pass)))
-          .orElse(installed);
+      carried = Base64.getDecoder().decode(pass);
+      return credential.isEmpty() ? installed : installed.restartedWith(credential.get(), carried);
     } catch (IllegalArgumentException outdated) {
-      return installed;
+      // A credential that has widened it since comes with no pass of its own.
+      return installed.orWithPass(carried);
     }
   }
 

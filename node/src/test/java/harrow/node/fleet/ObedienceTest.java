@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.crypto.CertificateAuthority;
 import harrow.crypto.Credential;
+import harrow.crypto.CredentialFiles;
 import harrow.crypto.Entropy;
+import harrow.crypto.Identity;
 import harrow.crypto.Pass;
 import harrow.node.clients.Request;
 import harrow.node.fleet.Answer.Result;
@@ -18,7 +20,10 @@ import harrow.testing.OpenBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Base64;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -337,6 +342,23 @@ class ObedienceTest {
     assertThat(answerTo(sent).result()).isEqualTo(Result.DONE);
     assertThat(ana.identity().pass()).isPresent();
     assertThat(hq.switchboard().protocol().absence("ops").missing()).isEmpty();
+  }
+
+  @Test
+  void itsPassStaysWhenAWiderCredentialIsThenInstalledByItself() throws IOException {
+    Credential carried = keepAna().credential();
+    region.ca.passFor(carried).orElseThrow().save(dir);
+    String pass = Base64.getEncoder().encodeToString(Pass.beside(dir.resolve("credential")));
+    Credential wider = region.ca.widen(carried, List.of("evacuation"));
+    CredentialFiles.saveIdentity(dir.resolve("ana"), ana.installed);
+    CredentialFiles.replaceCredential(dir.resolve("ana/credential"), wider);
+    Identity installed = CredentialFiles.loadIdentity(dir.resolve("ana"));
+    assertThat(installed.pass()).isEmpty();
+
+    Identity starting = new Assignments(Map.of(), Optional.of(carried), pass).over(installed);
+
+    assertThat(starting.credential()).isEqualTo(wider);
+    assertThat(starting.pass()).isPresent();
   }
 
   private CertificateAuthority.Kept keepAna() {
