@@ -48,6 +48,10 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [Damage costs only the damaged record](damage-costs-one-record.md)
 - [Feeds are paged out](paged-feeds.md)
 - [A node in 1,000 groups, and kept sends a second](many-groups.md)
+- [One barrier, and a least share](barriers.md)
+- [A kept message's end is final](final-fates.md)
+- [Withholding replaced values](withholding-replaced-values.md)
+- [TAK's map as a mirror of the store](tak-mirror.md)
 
 ### Keys and trust
 
@@ -68,6 +72,8 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [A version for each build](build-versions.md)
 - [A deputy revokes for ever](deputies-revoke-for-ever.md): why its end undoes no revocation, and what that costs
 - [Restored authorities](restored-authorities.md)
+- [A revoked key stays revoked](revoked-keys.md)
+- [A device that loses a group](lost-grants.md)
 
 ### The tree and the change of view
 
@@ -232,6 +238,7 @@ The reports of the large runs are in [results/](results).
 - [B104](bugs/B104-long-chain.md): the tail of a long chain of links never gets a key
 - [B117](bugs/B117-strangers-use-up-handshakes.md): a stranger uses up a node's handshakes, or its notices
 - [B118](bugs/B118-another-groups-device.md): a device of another group can stop a group that it was not granted
+- [B140](bugs/B140-forgotten-revocation.md): a node that restarts with an empty disk shares a key with a revoked device that it meets first
 - [B169](bugs/B169-late-more-often.md): two marginal splits are late more often than they were
 - [B176](bugs/B176-site-outrun.md): the sequencer runs a megabyte ahead of a thin site
 - [B193](bugs/B193-flush-behind-bulk.md): other groups' bulk makes a key late at a thin site
@@ -260,7 +267,7 @@ The reports of the large runs are in [results/](results).
 - [B785](bugs/B785-one-name-for-two-nodes.md): `netcheck` does not miss the second node of one name (no fix exists)
 - [B816](bugs/B816-no-pass-shows-grants.md): a device without a pass shows its groups to a relay
 - [B821](bugs/B821-replacement-born-revoked.md): a name that only another copy has revoked is issued void (no fix exists)
-- [B1600](bugs/B1600-ended-deputy-revokes.md): an ended deputy can revoke a kept device through a node that has not heard (no fix exists)
+- [B1600](bugs/B1600-ended-deputy-revokes.md): an ended deputy can revoke a kept device through a node that has not heard (open)
 - [B840](bugs/B840-default-hold-waited-in-vain.md): under lasting overload, a send waited all its 30 s to be refused
 - [B842](bugs/B842-false-list-released-min-members.md): a false root releases a `min_members` send
 - [B849](bugs/B849-slow-cores-fall-behind.md): large, busy groups fall behind on slow cores
@@ -273,6 +280,29 @@ The reports of the large runs are in [results/](results).
 - [B1024](bugs/B1024-unproved-names.md): a member can send under another's name
 - [B1290](bugs/B1290-a-guest-holds-a-roll-call.md): a guest holds roll calls up for eight seconds
 - [B2161](bugs/B2161-a-slow-crew-stays-two-sites.md): a crew on a slow local network can stay two sites
+- [B2181](bugs/B2181-searches-choke-relayed-sites.md): sites behind relays choked on their own searches
+- [B2186](bugs/B2186-fast-clock-delivers-a-token-twice.md): a fast clock made a token deliver twice
+- [B2198](bugs/B2198-expired-line-is-called-owed.md): an expired line was still said to be owed
+- [B2257](bugs/B2257-state-from-before-a-first-join-hides-a-gap.md): a device whose state is from before its first join misses a gap
+- [B2258](bugs/B2258-unheard-leave-beats-a-later-join.md): an unheard leave beats a later join after two lost disks
+- [B2259](bugs/B2259-store-replaced-twice-keeps-a-replaced-message.md): an author whose store is replaced twice in one run does not replace its lost message
+- [B2281](bugs/B2281-send-overtakes-a-fired-will.md): a send overtakes the will that its client has fired
+- [B2287](bugs/B2287-puback-for-nobody.md): a PUBACK for a reading that is kept for nobody
+- [B2335](bugs/B2335-long-news-stalls-a-thin-site.md): a deputy's end took 25 s to shut a device out of a thin site (mended in part)
+- [B2340](bugs/B2340-later-deputys-end-disarms-an-earlier.md): the end of a later deputy disarms an earlier one
+- [B2342](bugs/B2342-false-root-lists-anybody.md): a false root can list members that are not there
+- [B2343](bugs/B2343-root-never-calls-the-roll.md): a listed root can keep a departed member's key in use
+- [B2344](bugs/B2344-restored-coordinators-slow-clock-loses-after-a-move.md): after a move, a restored coordinator with a slow clock loses to its own earlier instruction
+- [B2345](bugs/B2345-revoked-earlier-credential-strands-a-message.md): a message is stranded if its only holder loses the group, and its earlier credential is revoked first
+- [B2402](bugs/B2402-stalled-peer-lets-a-revoked-device-in.md): a peer that stalls for a moment lets a revoked device in (narrowed)
+- [B2430](bugs/B2430-refusal-reorders-publications.md): a refusal reorders an MQTT client's publications
+- [B2435](bugs/B2435-retained-values-end-the-bridge.md): retained values end the bridge of a small machine
+- [B2437](bugs/B2437-will-goes-over-a-later-connection.md): a will that is not retained can go over its client's later connection
+- [B2471](bugs/B2471-newcomer-carries-one-side-ahead.md): a newcomer with a fast clock carries one side of a split ahead
+- [B2472](bugs/B2472-two-slow-disks-side-by-side.md): two slow disks that are neighbours are not both gone around
+- [B2500](bugs/B2500-backlog-makes-a-key-late-when-a-head-goes.md): a backlog makes a key late when an overloaded site's head is revoked or stopped
+- [B2501](bugs/B2501-late-key-after-a-roots-pause-under-overload.md): after a root's pause under overload, one key takes up to 18 s
+- [B2502](bugs/B2502-burst-at-one-root-stalls-calm-groups.md): one burst in many groups with one root stalls calm groups
 
 ### Ended by receipts, the register or the store
 
@@ -416,7 +446,6 @@ Their pages were written while they were open.
 - [B137](bugs/B137-first-word.md): a first word on an address did not replace an outdated one
 - [B138](bugs/B138-rivals-view.md): a leave was confirmed while a rival root's view that listed the leaver was in use
 - [B139](bugs/B139-leave-after-merge.md): a root leaves just after a merge, and its site-mate makes a view of itself alone
-- [B140](bugs/B140-forgotten-revocation.md): a node that restarts with an empty disk shares a key with a revoked device that it meets first
 - [B141](bugs/B141-memory-changed-under-the-node.md): revocations were lost when `memory` changed under a running node
 - [B142](bugs/B142-announce-stops-at-the-first.md): at a node with a full disk, only the first of several revocations was handed over
 - [B143](bugs/B143-hold-across-a-suspend.md): a held send outlived its `hold_ms` while the laptop was suspended
@@ -851,3 +880,135 @@ Their pages were written while they were open.
 - [B2100](bugs/B2100-kept-for-a-replaced-device.md): a message was kept for a name's last device
 - [B2101](bugs/B2101-a-hung-disk-and-its-detours.md): a node whose disk hung filled its heap
 - [B2160](bugs/B2160-a-loss-outlives-its-roll-call.md): a child's loss outlived the roll call that it was lost in
+- [B17](bugs/B17-held-send-outlives-client.md): a held send went out after its sender had gone
+- [B45](bugs/B45-labels-on-the-wire.md): a peer's label wrote on the operator's terminal
+- [B1491](bugs/B1491-no-gap-after-a-lost-disk.md): a returning client without a position gets no gap after an old, emptied or full disk
+- [B1920](bugs/B1920-a-pong-before-the-save.md): a TAK pong came before the save
+- [B1921](bugs/B1921-a-deletion-goes-stale.md): a TAK deletion was given up while its node was away
+- [B1922](bugs/B1922-chat-addressed-in-another-field.md): TAK chat for one person was shown to all
+- [B1923](bugs/B1923-a-repeat-hides-a-failure.md): a repeat hid that its message was for nobody
+- [B1924](bugs/B1924-a-repeat-without-a-hold.md): a repeat with no hold was refused every time
+- [B2141](bugs/B2141-followers-stall.md): a follower stalls on messages that its node holds
+- [B2180](bugs/B2180-passed-over-for-ever.md): a send of lower priority got no outcome while a flood lasted
+- [B2182](bugs/B2182-given-relay-has-no-place.md): a device did not use the one relay that it was given
+- [B2183](bugs/B2183-relay-never-tried-over-tcp.md): a relay was never tried over TCP while another public peer answered
+- [B2184](bugs/B2184-relayed-peer-counted-as-local.md): a relayed peer was counted as local and free
+- [B2185](bugs/B2185-repeated-file-is-told-twice.md): a file under a token was told twice, and its repeat needed room
+- [B2187](bugs/B2187-next-weeks-order-is-not-sent.md): next week's order was taken for a repeat, with exit 0
+- [B2188](bugs/B2188-order-for-nobody-ends-in-success.md): retrying an order that was for nobody ended in success
+- [B2189](bugs/B2189-expired-files-block-kept-sends.md): files that had expired blocked all kept sends
+- [B2190](bugs/B2190-record-drops-keyed-messages.md): a record lacked keyed messages, and did not say so
+- [B2191](bugs/B2191-record-lacks-fetched-puts.md): a record lacked the puts that came by the exchange
+- [B2192](bugs/B2192-timeline-has-two-clocks.md): the timeline put answers before their questions
+- [B2193](bugs/B2193-record-ends-too-late.md): a record's end claimed more than it held
+- [B2194](bugs/B2194-record-hides-an-unwritten-file.md): a file that did not fit the record's disk "had yet to come"
+- [B2195](bugs/B2195-other-capitals-hide-unsent-lines.md): an invitation in other capitals hid a person's unsent lines
+- [B2196](bugs/B2196-stalled-photo-blocks-lines.md): a stalled photo held up later lines
+- [B2197](bugs/B2197-old-link-signs-a-phone-out.md): an old link signed out a phone that had a good one
+- [B2199](bugs/B2199-withdrawn-persons-lines-go-later.md): a withdrawn person's lines went later, unasked
+- [B2200](bugs/B2200-busy-uplink-stops-the-exchange.md): a busy uplink stops the store's exchange
+- [B2201](bugs/B2201-busy-uplink-stops-the-register.md): a busy uplink keeps registrations from crossing
+- [B2202](bugs/B2202-stall-outlasts-churn.md): a follower waits on in a calm view
+- [B2203](bugs/B2203-outsider-stalls-on-busy-keys.md): a follower outside the view stalls while a key is busy
+- [B2204](bugs/B2204-stale-values-after-a-heal.md): `caught_up` comes at once after a heal
+- [B2205](bugs/B2205-silent-neighbour.md): a silent neighbour holds up every wait
+- [B2206](bugs/B2206-missed-messages-abandon-fetches.md): live messages that are not stored stop every fetch
+- [B2207](bugs/B2207-gap-waits-for-a-calm-view.md): a gap does not come while messages expire and views change
+- [B2208](bugs/B2208-another-authors-message-of-the-same-time.md): another author's message stands for one of the same time
+- [B2209](bugs/B2209-busy-key-is-never-told.md): a key that is replaced faster than a round trip is never told
+- [B2210](bugs/B2210-questions-behind-receipts.md): a reader's question queues behind polls for receipts
+- [B2211](bugs/B2211-one-neighbour-is-never-asked.md): a neighbour that is always being asked keeps another from it
+- [B2212](bugs/B2212-detours-end-with-each-view.md): under churn no echo gets around a full disk
+- [B2213](bugs/B2213-giver-is-not-offered-its-own.md): a node that loses its disk during its own reply never gets that back
+- [B2214](bugs/B2214-replaced-key-takes-its-gap-along.md): a skipped message has no gap if the next one was replaced
+- [B2215](bugs/B2215-replaced-store-still-vouches.md): an author whose store was removed says that it has sent nothing earlier
+- [B2216](bugs/B2216-expired-while-waiting-at-its-author.md): a key that expires while it waits at its author is taken for replaced
+- [B2217](bugs/B2217-hung-disk-leaves-a-watch-without-a-word.md): a disk that hangs at a node's join leaves its watch without a word
+- [B2218](bugs/B2218-forgotten-feeds-are-taught-back-for-ever.md): beyond 2,048 expired files an idle group exchanges for ever
+- [B2219](bugs/B2219-paused-recipient-hides-next-weeks-order.md): a recipient whose uptime stood still hides next week's order
+- [B2240](bugs/B2240-visitor-cannot-fetch-its-own-history.md): a visitor could not fetch its own kept messages
+- [B2241](bugs/B2241-replaced-message-told-after-its-replacement.md): a replaced or expired message came back from a holder that had been off
+- [B2242](bugs/B2242-buried-message-reappears.md): a buried message reappeared when its tombstone ended
+- [B2243](bugs/B2243-rejoined-device-tells-a-replaced-key.md): a device that rejoined told a replaced message as current
+- [B2244](bugs/B2244-failed-sync-leaves-a-conflict.md): after a failed sync an author did not replace its lost message
+- [B2245](bugs/B2245-consumer-loses-a-gap.md): a consumer lost a gap by acknowledging a later message, or a later gap
+- [B2246](bugs/B2246-messages-lost-with-a-disk-get-no-gap.md): messages that were lost with their author's disk got no gap
+- [B2247](bugs/B2247-replaced-message-told-as-out-of-reach.md): a replaced message was told as `out_of_reach`, in a calm group
+- [B2248](bugs/B2248-expired-message-keeps-out-of-reach.md): an expired message kept its gap `out_of_reach`
+- [B2249](bugs/B2249-many-expiries-told-as-out-of-reach.md): expired messages among lasting ones were told as `out_of_reach`
+- [B2250](bugs/B2250-gap-after-the-message-that-skips-it.md): a gap came after the message that skips it
+- [B2251](bugs/B2251-needless-gap-behind-a-slow-disk.md): a newcomer with a slow disk got a gap for an older message
+- [B2252](bugs/B2252-forgotten-feed-is-told-again.md): a feed that had been forgotten was told again
+- [B2253](bugs/B2253-gap-for-many-replaced-messages.md): a consumer got a gap for replaced messages
+- [B2254](bugs/B2254-conflict-ends-with-its-rival.md): a conflict's mark vanished when its rival was buried
+- [B2255](bugs/B2255-expired-on-its-way-told-as-out-of-reach.md): a message that had expired on its way was told as `out_of_reach`, and never as `expired`
+- [B2256](bugs/B2256-no-gap-from-an-author-that-has-left.md): a message that expired at an author outside the group left no gap
+- [B2280](bugs/B2280-reload-leaves-a-client-waiting.md): a reload leaves a joining client without an answer
+- [B2282](bugs/B2282-sound-disk-is-blamed.md): a sound disk is blamed, and a hold of 0 lasts 5 s
+- [B2283](bugs/B2283-bridge-acknowledges-before-it-saves.md): a stored session loses kept messages while the bridge skips a long log
+- [B2284](bugs/B2284-chat-in-a-pipe-loses-unread-messages.md): `chat` in a pipe loses the kept messages that nobody has read
+- [B2285](bugs/B2285-one-kept-message-slows-a-pipe.md): one kept message makes `sub` fall behind
+- [B2286](bugs/B2286-first-view-without-a-search.md): a new node makes its first view alone without a search
+- [B2288](bugs/B2288-native-node-abandons-its-state.md): the native node starts on an empty state beside the JVM's
+- [B2289](bugs/B2289-closed-standard-descriptor.md): a closed standard descriptor becomes another file
+- [B2290](bugs/B2290-get-denies-a-file-that-is-held.md): `get` denies a file that the node holds
+- [B2291](bugs/B2291-pub-once-loses-its-order.md): `pub --once` goes on after a refused line, and sends one that was cut short
+- [B2292](bugs/B2292-native-node-caches-names.md): the native node keeps a peer's old address for 30 s
+- [B2293](bugs/B2293-native-metrics-port-has-no-bounds.md): the native metrics port has no bounds
+- [B2294](bugs/B2294-joins-fill-the-heap.md): clients that only join and read end the node
+- [B2295](bugs/B2295-groups-once-used-fill-the-heap.md): a node that has ever used very many groups cannot start again
+- [B2320](bugs/B2320-revoked-key-is-signed-again.md): an upgraded authority signed a revoked key again
+- [B2321](bugs/B2321-second-header-is-a-device.md): a roster was not read as its author meant
+- [B2322](bugs/B2322-absent-column-moves-devices.md): a roster without a column moved every device
+- [B2323](bugs/B2323-keep-drops-a-carried-grant.md): `--keep` dropped a grant that `assign` had carried
+- [B2324](bugs/B2324-lost-grant-strands.md): a roster that took a group away stranded its leave and its messages
+- [B2325](bugs/B2325-credential-called-taken.md): `assign` called a credential taken that was not
+- [B2326](bugs/B2326-later-instruction-loses.md): a later instruction lost to an earlier one
+- [B2327](bugs/B2327-kept-device-called-revoked.md): the fleet took a kept device for a revoked one
+- [B2328](bugs/B2328-full-disk-shown-as-well.md): a device that could not report was shown as current and well
+- [B2329](bugs/B2329-stranded-instruction-not-shown.md): `fleet` showed no stranded instruction
+- [B2330](bugs/B2330-named-group-not-stayed-in.md): a node stayed out of a group that its settings name
+- [B2331](bugs/B2331-old-state-undoes-a-leave.md): an old state directory undid a leave that was done
+- [B2332](bugs/B2332-earlier-credential-is-owed-nothing.md): a device on its earlier credential was owed nothing
+- [B2333](bugs/B2333-revoked-coordinator-is-obeyed.md): a device with a full disk obeyed a revoked coordinator
+- [B2334](bugs/B2334-leave-undone-by-a-start.md): a start undid a leave from a group that the settings name
+- [B2336](bugs/B2336-coordinator-loses-track.md): a coordinator lost track of instructions
+- [B2337](bugs/B2337-device-in-touch-called-silent.md): `fleet` called a device silent that was in touch
+- [B2338](bugs/B2338-taken-credential-called-refused.md): a credential that was taken was called refused
+- [B2339](bugs/B2339-kept-device-revoked-at-the-next-end.md): a device that was kept at one deputy's end was revoked at the next
+- [B2341](bugs/B2341-netcheck-passes-a-dead-peer.md): `netcheck` passed beside a dead device, if over 32 were missing
+- [B2360](bugs/B2360-a-held-change-beats-later-ones.md): a TAK change that waited for its node beat later ones
+- [B2361](bugs/B2361-a-sender-keeps-the-loser.md): a TAK client was left with the change that it had beaten
+- [B2362](bugs/B2362-a-withdrawn-marker-stays.md): a slow or absent TAK client kept a marker that was gone
+- [B2363](bugs/B2363-a-position-hides-a-marker.md): a position removed a marker from one site's map
+- [B2364](bugs/B2364-maps-differ-after-a-lost-disk.md): TAK's maps differed for good after a lost disk
+- [B2365](bugs/B2365-an-alert-lasts-ten-seconds.md): an emergency alert was lost in a split of 15 s
+- [B2366](bugs/B2366-all-chat-in-other-languages.md): All Chat Rooms was refused in other languages
+- [B2367](bugs/B2367-missing-chat-has-no-notice.md): missing TAK chat brought no notice
+- [B2368](bugs/B2368-a-withdrawn-client-writes-on.md): a withdrawn TAK client wrote on for seconds
+- [B2369](bugs/B2369-a-full-map-stops-chat.md): one feed's full map stopped chat and deletions
+- [B2370](bugs/B2370-a-feeds-syncs-freeze-the-server.md): one feed's syncs froze every TAK client
+- [B2371](bugs/B2371-letters-counted-for-bytes.md): one TAK client ended a server on a small machine
+- [B2372](bugs/B2372-positions-queue.md): TAK's positions queued, and silenced their connection
+- [B2373](bugs/B2373-real-clients-are-refused.md): real clients tripped over TAK's stream and its TLS
+- [B2374](bugs/B2374-tak-never-rejoins.md): a TAK server that was behind when its node restarted never joined again
+- [B2375](bugs/B2375-a-feed-holds-chat-up-on-a-thin-link.md): a feed's markers held TAK chat up on a thin link
+- [B2400](bugs/B2400-replaced-value-reaches-later-members.md): a replaced or cleared value reaches later members
+- [B2401](bugs/B2401-leave-against-a-prepared-view.md): a leave is confirmed while a prepared view lists the leaver
+- [B2403](bugs/B2403-vetting-never-ends.md): the asking for revocations never ends
+- [B2404](bugs/B2404-own-later-credential-is-never-fetched.md): a device never fetches its own later credential
+- [B2431](bugs/B2431-full-session-loses-skipped-messages.md): a full session loses kept messages that its node's disk skipped
+- [B2432](bugs/B2432-replaced-called-expired.md): after a restart, a replaced message is called expired
+- [B2433](bugs/B2433-will-starves-on-a-full-link.md): a will never goes out while the link is full
+- [B2434](bugs/B2434-will-waits-for-a-hung-disk.md): no will fires while the disk hangs
+- [B2460](bugs/B2460-failed-check-tells-nobody.md): a store that had failed its check told every client that all was well
+- [B2461](bugs/B2461-damaged-column-made-permanent.md): a damaged bit in a row was copied into its indexes
+- [B2462](bugs/B2462-log-on-a-full-disk-looks-whole.md): on a full disk a log looked whole
+- [B2463](bugs/B2463-refetched-message-unmarked.md): a message that was fetched again came out of order, unmarked
+- [B2464](bugs/B2464-check-leaves-a-large-store-deaf.md): the check at a start left a large store deaf
+- [B2465](bugs/B2465-urgent-behind-bulk-at-the-store.md): an urgent kept order waited behind bulk puts at the store
+- [B2466](bugs/B2466-write-waits-for-a-hung-disk.md): a write waited out its whole hold on a disk that was known to hang
+- [B2467](bugs/B2467-status-shows-no-held-kept-send.md): the status showed nothing held while a kept send waited
+- [B2468](bugs/B2468-fresh-after-a-pause.md): after a pause, expired messages were told as surely fresh
+- [B2469](bugs/B2469-clock-set-before-a-split.md): a clock that was set before a split made the earlier put win
+- [B2470](bugs/B2470-slow-disk-holds-up-the-exchange.md): one member's slow disk held up the exchange between two sound ones
