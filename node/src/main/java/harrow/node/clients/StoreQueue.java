@@ -298,6 +298,8 @@ final class StoreQueue {
     long hungUs = desk.isDiskOverdue() ? giveUpOnDisk(nowUs) : NEVER;
     if (nowUs >= firstExpiryUs) {
       expireHolds(nowUs);
+      // Those that waited behind them may go now.
+      return nowUs;
     }
     return Math.min(hungUs, firstExpiryUs);
   }

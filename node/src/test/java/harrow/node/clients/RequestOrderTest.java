@@ -113,6 +113,16 @@ class RequestOrderTest {
     assertThat(results("repeat")).singleElement().isInstanceOf(Result.Refused.class);
   }
 
+  /** B2220. */
+  @Test
+  void aWriteGoesAsSoonAsTheOneBeforeItIsRefused() throws BadRequest {
+    ask("held", FOR_THREE + ",'hold_ms':2000");
+    ask("put", "'op':'put','key':'k','text':'on','hold_ms':15000");
+    net.runFor(3 * SECOND);
+
+    assertThat(results("put")).singleElement().isInstanceOf(Result.Stable.class);
+  }
+
   private List<Result> results(String ref) {
     return ana.all(Notice.Outcome.class).stream()
         .filter(outcome -> outcome.ref().equals(ref))
