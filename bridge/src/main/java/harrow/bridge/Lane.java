@@ -33,6 +33,11 @@ final class Lane {
   /** How a node's refusal begins if the view that a send was for has ended. */
   private static final String VIEW_ENDED = "it was only for view";
 
+  /** How long a plain publication waits for a window that the disk keeps full. */
+  private static final long PLAIN_WAIT_MS = 5000;
+
+  private static final Verdict NO_DISK = Verdict.failure("the node's disk is not answering");
+
   private record Copy(Outgoing outgoing, Outgoing.Attempt attempt, int bytes) {}
 
   private final String group;
@@ -122,11 +127,11 @@ final class Lane {
     NavigableMap<Long, Outgoing> left = new TreeMap<>(toResend);
     undelivered.forEach((number, copy) -> left.put(number, copy.outgoing()));
     left.values().removeIf(each -> !each.clientId.equals(clientId) || each.verdict.isDone());
-    if (!left.isEmpty() && left.firstEntry().getValue().isStuckAtDisk(clock.getAsLong())) {
+    if (!left.isEmpty()
+        && left.firstEntry().getValue().hasAwaitedDisk(Outgoing.DISK_MS, clock.getAsLong())) {
       Stream.concat(waiting.copy().stream(), left.values().stream())
           .filter(each -> each.clientId.equals(clientId))
-          .forEach(
-              each -> each.verdict.complete(Verdict.failure("the node's disk is not answering")));
+          .forEach(each -> each.verdict.complete(NO_DISK));
     }
   }
 
@@ -230,7 +235,44 @@ final class Lane {
   void resume() {
     paused = false;
     advance();
+    passHungDisk();
     passOnKept();
+  }
+
+  /**
+   * A node gives up what awaits a hung disk once a plain send is behind it. So if such requests
+   * fill the window, one plain publication goes beyond it, and those that wait ahead of it fail.
+   */
+  private void passHungDisk() {
+    if (advancing || !isFullForDisk() || waiting.copy().stream().noneMatch(this::isPlain)) {
+      return;
+    }
+    advancing = true;
+    try {
+      while (view != null && !waiting.isEmpty()) {
+        Outgoing next = waiting.remove();
+        if (isPlain(next)) {
+          sendFirst(next, view);
+          return;
+        }
+        next.verdict.complete(NO_DISK);
+      }
+    } finally {
+      advancing = false;
+    }
+  }
+
+  private boolean isPlain(Outgoing outgoing) {
+    return !outgoing.verdict.isDone() && !outgoing.needsDisk(groups);
+  }
+
+  private boolean isFullForDisk() {
+    long nowMs = clock.getAsLong();
+    return !paused
+        && toResend.isEmpty()
+        && !undelivered.isEmpty()
+        && undelivered.firstEntry().getValue().outgoing().hasAwaitedDisk(PLAIN_WAIT_MS, nowMs)
+        && undelivered.values().stream().allMatch(copy -> copy.outgoing().needsDisk(groups));
   }
 
   /** Only the outermost call works, or a long queue of refusals would overflow the stack. */
@@ -296,6 +338,7 @@ final class Lane {
     window.release(copy.bytes());
     boolean isLatest = undelivered.remove(number, copy) || unconfirmed.remove(number, copy);
     if (outcome instanceof Outcome.Confirmed) {
+      window.noteConfirmed(copy.bytes() - Outgoing.OVERHEAD_BYTES);
       copy.outgoing().verdict.complete(Verdict.SUCCESS);
     } else if (isLatest
         && outcome instanceof Outcome.Refused(String reason)

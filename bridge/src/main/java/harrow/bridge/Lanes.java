@@ -14,7 +14,7 @@ final class Lanes {
   private final Groups groups;
   private final LongSupplier clock;
   private final BiConsumer<String, Dated> subscribers;
-  private final Window window = new Window();
+  private final Window window;
   private final Map<String, Lane> byGroup = new LinkedHashMap<>();
 
   /**
@@ -24,6 +24,7 @@ final class Lanes {
     this.subscribers = subscribers;
     this.groups = groups;
     this.clock = clock;
+    this.window = new Window(clock);
   }
 
   Lane of(String group) {

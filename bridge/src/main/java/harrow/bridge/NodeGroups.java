@@ -42,10 +42,10 @@ final class NodeGroups implements Groups {
   private final BiConsumer<KeptEvent, Runnable> keptListener;
   private final Consumer<KeptEvent> follower;
 
-  /** By group, who is missing from the node's latest view, and how many are in it. */
+  /** By group, who is missing from the node's latest view, and that view. */
   private final Map<String, Absence> absences = new ConcurrentHashMap<>();
 
-  private final Map<String, Integer> sizes = new ConcurrentHashMap<>();
+  private final Map<String, Event.View> views = new ConcurrentHashMap<>();
 
   /** Only the library's thread uses it. */
   private final Set<String> watched = new HashSet<>();
@@ -62,8 +62,8 @@ final class NodeGroups implements Groups {
     this.keptListener = keptListener;
     this.follower = follower;
     this.loop = loop;
-    Consumer<Event> counting = this::count;
-    this.listener = counting.andThen(listener).andThen(event -> watchOnFirstView(event, watcher));
+    Consumer<Event> noting = this::noteView;
+    this.listener = noting.andThen(listener).andThen(event -> watchOnFirstView(event, watcher));
   }
 
   void connect(Path socket) throws IOException {
@@ -75,18 +75,25 @@ final class NodeGroups implements Groups {
     ready.complete(true);
   }
 
-  private void count(Event event) {
+  private void noteView(Event event) {
     if (event instanceof Event.View view) {
-      sizes.put(view.group(), view.members().size());
+      views.put(view.group(), view);
     }
   }
 
   /** A message is kept only for the devices that its node knows of when it is saved. */
   private boolean wouldKeepForNobody(String group) {
     return client().expectsOthers()
-        && sizes.getOrDefault(group, 0) == 1
+        && views.get(group) instanceof Event.View view
         && absences.get(group) instanceof Absence absence
-        && absence.missing().isEmpty();
+        && knowsNobodyElse(view, absence);
+  }
+
+  /** A passing visitor does not belong, so nothing is kept for it. */
+  static boolean knowsNobodyElse(Event.View view, Absence absence) {
+    return absence.missing().isEmpty()
+        && view.members().stream()
+            .allMatch(each -> each.equals(view.me()) || absence.passing().contains(each.name()));
   }
 
   /** For what is only asked in a view. */

@@ -101,8 +101,16 @@ final class Outgoing {
     return !awaitsDisk && doubts.areSettledFor(view);
   }
 
-  boolean isStuckAtDisk(long nowMs) {
-    return awaitsDisk && nowMs - attemptedMs >= DISK_MS;
+  boolean hasAwaitedDisk(long forMs, long nowMs) {
+    return awaitsDisk && nowMs - attemptedMs >= forMs;
+  }
+
+  boolean needsDisk(Groups groups) {
+    return publication.retain() || (groups.keepFor().isPresent() && mayBeKept() && !kept);
+  }
+
+  private boolean mayBeKept() {
+    return publication.qos() == 1 && !publication.retain() && !isWill;
   }
 
   void noteSuccessor(Outgoing next) {
@@ -160,7 +168,7 @@ final class Outgoing {
     Optional<Duration> keep =
         groups
             .keepFor()
-            .filter(_ -> going.qos() == 1 && !going.retain() && !isWill)
+            .filter(_ -> mayBeKept())
             .map(time -> Collections.min(List.of(time, going.lifetime().orElse(time))));
     Payload payload = Envelope.wrap(going, id, roomBytes, keep.map(Duration::toSeconds).orElse(0L));
     Verdict size = checkSize(going, payload, roomBytes);

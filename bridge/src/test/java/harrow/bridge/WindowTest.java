@@ -1,0 +1,76 @@
+package harrow.bridge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import harrow.client.Outcome;
+import harrow.client.Put;
+import harrow.client.Stamp;
+import io.netty.handler.codec.mqtt.MqttProperties;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** What the bridge has open at its node shuts out no other sender. The node's disk hangs. */
+class WindowTest extends Rig {
+  private static final int FRAME_BYTES = 40_000;
+
+  @Override
+  public CompletableFuture<Outcome> put(Put put, Consumer<Stamp> stored) {
+    return super.put(put, _ -> {});
+  }
+
+  @Test
+  void aThinLinkIsGivenLessThanItCarriesInASendsUsualHold() {
+    int frameMs = 3300;
+    film();
+    for (int confirmed = 0; confirmed < 50; confirmed++) {
+      assertThat((sent.size() - confirmed) * frameMs).as("ms of backlog").isLessThan(15_000);
+      pass(frameMs);
+      sent.get(confirmed).outcome().complete(STABLE);
+    }
+  }
+
+  @Test
+  void aFastLinkSoonHasTheWholeWindow() {
+    film();
+    for (int confirmed = 0; confirmed < 30; confirmed++) {
+      pass(10);
+      sent.get(confirmed).outcome().complete(STABLE);
+    }
+    assertThat((sent.size() - 30) * FRAME_BYTES).isGreaterThan(700_000);
+  }
+
+  @Test
+  void aPlainPublicationPassesAWindowThatAHungDiskKeepsFull() {
+    retainMany();
+    int atNode = sent.size();
+    connect(ANONYMOUS + publish("g", "alarm") + publish("g", "next"));
+    pass(6000);
+    pass(6000);
+    assertThat(requests.subList(atNode, requests.size())).containsExactly("alarm");
+  }
+
+  @Test
+  void valuesWaitForTheDiskWhileNothingPlainIsBehindThem() {
+    retainMany();
+    pass(60_000);
+    confirmAll();
+    assertThat(sent).hasSize(600);
+  }
+
+  private void retainMany() {
+    say(CONNECT_3 + packet("31", string("g/x") + hex("1")).repeat(600));
+  }
+
+  private void film() {
+    byte[] frame = new byte[FRAME_BYTES];
+    Arrays.fill(frame, (byte) 'x');
+    for (int i = 0; i < 100; i++) {
+      broker.publish(
+          "camera",
+          new Publication("g", frame, 1, false, MqttProperties.NO_PROPERTIES, ""),
+          _ -> {});
+    }
+  }
+}
