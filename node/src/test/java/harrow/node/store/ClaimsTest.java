@@ -12,6 +12,7 @@ import harrow.store.LiveRecord;
 import harrow.store.RecordKind;
 import harrow.store.Stamp;
 import harrow.store.Will;
+import harrow.testing.OpenBug;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -86,6 +87,22 @@ class ClaimsTest {
     first.put("truck", "towed");
     assertThat(fire(first)).isEmpty();
     assertThat(first.values()).isEqualTo(Map.of("truck", "towed"));
+  }
+
+  @Test
+  @OpenBug(id = "B2523", failsWith = "after the second firing")
+  void aWillThatFiredUnsavedIsNotSentAgainOverItsSuccessor() {
+    Claims.Firing unsaved = first.with(replica -> replica.claims().ready().fire(ID)).orElseThrow();
+    second.tell(replica -> replica.onLive(LiveRecord.of(unsaved.payload())));
+    assertThat(second.values()).isEqualTo(Map.of("truck", "offline"));
+    second.put("truck", "towed");
+
+    first.reboot();
+    camp.link(first, second);
+    camp.settle();
+    first.tell(replica -> replica.claims().presumeEnded(ID));
+    var _ = fire(first);
+    assertThat(first.values()).as("after the second firing").isEqualTo(Map.of("truck", "towed"));
   }
 
   @ParameterizedTest
