@@ -11,7 +11,6 @@ import harrow.node.socket.RequestParser;
 import harrow.node.store.InlineStore;
 import harrow.protocol.api.Result;
 import harrow.store.LiveRecord;
-import harrow.testing.OpenBug;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -72,8 +71,7 @@ class RequestOrderTest {
   }
 
   @Test
-  @OpenBug(id = "B2281", failsWith = "the order that bo heard")
-  void aWillThatMustBeSentAgainKeepsItsPlace() throws BadRequest {
+  void aWillThatIsHeldForLongKeepsItsPlace() throws BadRequest {
     ask("claim", "'op':'claim','name':'pump','text':'off'");
     net.runFor(SECOND);
 
@@ -84,10 +82,7 @@ class RequestOrderTest {
     net.join(net.add("cy")).awaitMembers(3);
     net.runFor(3 * SECOND);
 
-    assertThat(heardByBo()).containsExactlyInAnyOrder("last words", "off", "on");
-    assertThat(heardByBo())
-        .as("the order that bo heard")
-        .containsExactly("last words", "off", "on");
+    assertThat(heardByBo()).containsExactly("last words", "off", "on");
   }
 
   @ParameterizedTest
