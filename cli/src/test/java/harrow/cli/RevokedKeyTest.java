@@ -125,6 +125,38 @@ class RevokedKeyTest {
         .contains("revoked under the name 'ana'");
   }
 
+  @Test
+  void norByADeputyThatIsAppointedAfterwards() throws IOException {
+    succeed("init ~/ca");
+    succeed(ISSUE);
+    succeed("revoke ~/ca ben --out ~");
+    succeed("appoint ~/ca south --groups ops --out ~ ben-2");
+    shell("mkdir again; cp -r keys/ben again/ben-2");
+    succeed("request --same-key --out ~/again ben-2");
+
+    assertThat(run("sign ~/south --groups ops --out ~/signed ~/again/ben-2/request").err())
+        .contains("revoked under the name 'ben'");
+    assertThat(run("revoke ~/south ben --out ~/signed").exit()).isOne();
+    succeed("issue ~/south --groups ops --out ~/field ben-2");
+    succeed("show ~/south");
+  }
+
+  @Test
+  void aRestoredAuthorityDoesNotSuspectWhatItSignedBeyondADeputy() throws IOException {
+    succeed("init ~/ca");
+    succeed("appoint ~/ca north --groups ops --out ~ ben");
+    succeed(ISSUE.replace("~/ca", "~/north"));
+    shell("cp -a ca backup");
+    assertThat(run(ISSUE).exit()).isZero();
+    shell("rm -r ca; mv backup ca");
+
+    assertThat(run(ISSUE).exit()).isZero();
+
+    succeed("show ~/ca");
+    assertThat(run(END).exit()).isZero();
+    assertThat(revocation("ended/ben.revocation").covers(credential("keys/ben"))).isFalse();
+  }
+
   private void assertReplacementCanBeKept() throws IOException {
     succeed(END + " --keep ~/field/ben");
     Credential kept = credential("ended/ben");

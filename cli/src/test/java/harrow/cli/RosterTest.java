@@ -142,6 +142,7 @@ class RosterTest {
           device,site,groups,note/ben,port,medics | looks like a header
           Name,Grants/ben,medics                  | looks like a header
           ben,ops,hq,"/cho,ops,hq,"               | ditto
+          ben,ops,hq,"/Cho Li,ops,hq,"            | ditto
           ben,ops,",spare/cho,ops,",spare         | ditto
           ben,ops,","                             | ditto
           ben,ops,hq,"big/cho,ops,hq,screen 7"    | quotation mark
@@ -154,6 +155,14 @@ class RosterTest {
 
     assertThat(run(APPLY).err()).containsPattern("roster.csv:3: .*" + reason);
     assertThat(home.resolve("keys")).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Depot 4\nHigh St,Harrowgate,HG1", "\nby day, or night"})
+  void aNoteOfSeveralLinesThatHoldsNoDeviceIsIgnored(String note) throws IOException {
+    roster("name,groups,address,site\nana,ops,\"" + note + "\",port\nben,ops,,hq\n");
+
+    assertThat(run(APPLY).out()).endsWith("2 new, 0 changed, 0 unchanged\n");
   }
 
   @Test

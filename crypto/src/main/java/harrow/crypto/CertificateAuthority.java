@@ -252,7 +252,7 @@ public final class CertificateAuthority {
     return Revocation.sign(key, warrant, name, generation, spared);
   }
 
-  /** Makes a deputy for these names. It is told the keys of those that are in use. */
+  /** Makes a deputy for these names. It is told their keys, and those that are revoked. */
   public CertificateAuthority appoint(List<String> names, List<String> grants, Entropy entropy) {
     requireNoDeputy();
     if (names.isEmpty() || names.size() > MAX_DEPUTY_NAMES) {
@@ -260,7 +260,7 @@ public final class CertificateAuthority {
     }
     Secret deputySeed = Secret.random(entropy);
     byte[] deputyKey = new SigningKey(deputySeed).publicKey();
-    Map<String, LedgerEntry> sofar = new TreeMap<>();
+    Map<String, LedgerEntry> sofar = ledger.withRevokedKeys();
     List<Warrant> given = new ArrayList<>();
     List<Warrant> bare = new ArrayList<>();
     for (String name : names) {

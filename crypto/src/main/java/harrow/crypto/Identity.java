@@ -132,6 +132,11 @@ public final class Identity {
     return new Identity(key, next, authority, its, peers, List.of(), earlier);
   }
 
+  /** Whether that content of a {@link Pass}'s file is sound, and goes with that credential. */
+  public boolean opens(byte[] passFile, Credential own) {
+    return Pass.open(passFile, key, own, authority).isPresent();
+  }
+
   /** With that pass, if it has none and that one goes with its credential. */
   public Identity orWithPass(byte[] passFile) {
     Optional<Pass> its = pass.or(() -> Pass.open(passFile, key, credential, authority));

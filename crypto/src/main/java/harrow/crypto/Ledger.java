@@ -91,9 +91,15 @@ public final class Ledger {
       throw Refusals.replaced(name);
     }
     boolean isFirstWord = entry.generation() == NONE || !entry.isInUse();
-    boolean unsure =
-        entry.unsure() || (isFirstWord && entry.reserved() != NONE && mayBeOfEarlierVersion(held));
+    boolean unsure = entry.unsure() || (isFirstWord && mayHaveBeenRevoked(held, entry));
     put(name, entry.withIssued(held).withUnsure(unsure));
+  }
+
+  /** No revocation that an appointment hides reaches beyond the deputies' generations. */
+  private static boolean mayHaveBeenRevoked(Credential held, LedgerEntry entry) {
+    return entry.reserved() != NONE
+        && mayBeOfEarlierVersion(held)
+        && (held.generation() <= entry.reserved() || !entry.revoked().equals(Revoked.NOT));
   }
 
   /** Whether the ledger may have taken a lost device for the one that replaced it. */
@@ -118,6 +124,13 @@ public final class Ledger {
     return entryOf(credential.name()).hasKeysOf(credential)
         && !isVoid(credential)
         && !isRevoked(credential.keys());
+  }
+
+  /** The entries that show a key to be revoked. */
+  SortedMap<String, LedgerEntry> withRevokedKeys() {
+    SortedMap<String, LedgerEntry> found = new TreeMap<>(entries);
+    found.values().removeIf(entry -> entry.isInUse() || entry.keys().isEmpty());
+    return found;
   }
 
   boolean isRevoked(PublicKeys keys) {

@@ -37,9 +37,11 @@ final class RosterFile {
       Optional<List<String>> coordinators) {}
 
   /**
-   * A row as it stands in the file. It is {@code joined} if quotation marks took in other cells.
+   * A row as it stands in the file.
+   *
+   * @param suspects its cells, unchanged, in which quotation marks may have taken in others
    */
-  private record Cells(int line, List<String> texts, boolean joined) {
+  private record Cells(int line, List<String> texts, List<String> suspects) {
     List<String> folded() {
       return texts.stream().map(RosterFile::fold).toList();
     }
@@ -65,7 +67,11 @@ final class RosterFile {
   /** Sheets that were pasted together each have their own. */
   private List<String> header = List.of();
 
-  private RosterFile() {}
+  private final String separator;
+
+  private RosterFile(char separator) {
+    this.separator = String.valueOf(separator);
+  }
 
   static RosterFile read(Path file) throws IOException {
     String text = SavedText.readMarkingUnreadable(file);
@@ -74,7 +80,7 @@ final class RosterFile {
       Optional<Integer> unreadable = split(text, separator, table);
       for (int at = 0; at < table.size(); at++) {
         if (table.get(at).isHeader()) {
-          RosterFile roster = new RosterFile();
+          RosterFile roster = new RosterFile(separator);
           roster.checkTitle(table.subList(0, at), table.get(at));
           table.subList(at, table.size()).forEach(roster::take);
           unreadable.ifPresent(line ->
@@ -113,14 +119,16 @@ final class RosterFile {
       while (parser.nextToken() == JsonToken.START_ARRAY) {
         List<String> texts = new ArrayList<>();
         int breaks = 0;
-        boolean joined = false;
+        List<String> suspects = new ArrayList<>();
         while (parser.nextToken() == JsonToken.VALUE_STRING) {
-          joined |= hasTakenIn(parser.getText(), separator, texts.size());
+          if (mayHaveTakenIn(parser.getText(), separator, texts.size())) {
+            suspects.add(parser.getText());
+          }
           breaks += (int) parser.getText().chars().filter(c -> c == '\n').count();
           texts.add(SPACES.matcher(parser.getText()).replaceAll(" ").strip());
         }
         if (texts.stream().anyMatch(each -> !each.isEmpty())) {
-          table.add(new Cells(line, texts, joined));
+          table.add(new Cells(line, texts, suspects));
         }
         line += 1 + breaks;
       }
@@ -131,15 +139,37 @@ final class RosterFile {
   }
 
   /**
-   * Whether a cell in that column is what lay between two quotation marks that were typed for their
-   * own sake, as for ditto or inches: it begins where a cell would end, or ends in a row's start.
+   * Whether a cell in that column may be what lay between two quotation marks that were typed for
+   * their own sake, as for ditto or inches: it begins where a cell would end, or ends in a row's
+   * start.
    */
-  private static boolean hasTakenIn(String cell, char separator, int column) {
+  private static boolean mayHaveTakenIn(String cell, char separator, int column) {
     String lastLine = cell.substring(cell.lastIndexOf('\n') + 1);
     return cell.matches("(?s) *(" + separator + "|\n.*" + separator + ").*")
         || (cell.contains("\n")
             && column > 1
             && lastLine.matches("([^%s]*%1$s(?! )){%d}[^%1$s]*".formatted(separator, column)));
+  }
+
+  /** It has if a mark stood alone in its cell, or if one of its later lines can be a device's. */
+  private boolean hasTakenIn(String suspect) {
+    return suspect.matches("(?s) *%s.*|.*%1$s *".formatted(separator))
+        || suspect.lines().skip(1).anyMatch(this::canBeRow);
+  }
+
+  private boolean canBeRow(String line) {
+    String[] cells = line.split(separator, -1);
+    int at = header.indexOf("name");
+    return cells.length > 1 && (at < 0 || at >= cells.length || isName(cells[at]));
+  }
+
+  private static boolean isName(String cell) {
+    try {
+      Names.checkNode(SPACES.matcher(cell).replaceAll(" ").strip());
+      return true;
+    } catch (IllegalArgumentException _) {
+      return false;
+    }
   }
 
   private void checkTitle(List<Cells> above, Cells heading) {
@@ -154,9 +184,9 @@ final class RosterFile {
 
   private void take(Cells cells) {
     try {
-      if (cells.joined()) {
+      if (cells.suspects().stream().anyMatch(this::hasTakenIn)) {
         throw new IllegalArgumentException(
-            "a quotation mark takes in the cells up to the next one: write out what a ditto mark stands for");
+            "a quotation mark takes in the cells up to the next one: write out what a ditto mark stands for, or put the cell on one line");
       } else if (cells.isHeader()) {
         takeHeader(cells);
       } else {

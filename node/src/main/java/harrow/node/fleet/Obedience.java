@@ -212,8 +212,10 @@ final class Obedience {
         .isPresent()) {
       throw new IllegalArgumentException("it has been sent a later credential, which grants less");
     }
-    var _ = host.identity().restartedWith(offered, Base64.getDecoder().decode(sent.pass()));
-    inForce = inForce.with(offered, sent.pass());
+    byte[] pass = Base64.getDecoder().decode(sent.pass());
+    var _ = host.identity().restartedWith(offered, pass);
+    // An outdated pass must not replace the saved one, without which no start takes the credential.
+    inForce = inForce.with(offered, host.identity().opens(pass, offered) ? sent.pass() : "");
     if (!offered.widens(host.identity().latest())) {
       // Its links and views name the credential in use, which a revocation could void alone (G11).
       throw new IllegalArgumentException(

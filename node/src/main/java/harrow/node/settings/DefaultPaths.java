@@ -9,7 +9,9 @@ import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -38,16 +40,17 @@ public final class DefaultPaths {
    */
   static Path state(String node, Path credentials, Consumer<String> warn) throws IOException {
     Path usual = stateHome().resolve("harrow", node);
-    if (variable("XDG_STATE_HOME").isPresent()) {
-      return usual;
-    }
+    return variable("XDG_STATE_HOME").isPresent() ? usual : state(usual, node, credentials, warn);
+  }
+
+  static Path state(Path usual, String node, Path credentials, Consumer<String> warn)
+      throws IOException {
     Path shared = directoryIn("/var/tmp").resolve(node);
     List<Path> places = List.of(usual, credentials.resolve("node-state"), shared);
     // A native node of an account whose home is / may have put its state there.
     Stream<Path> inRoot =
         Stream.of(Path.of("/.local/state/harrow", node)).filter(Files::isWritable);
-    List<Path> used =
-        Stream.concat(places.stream(), inRoot).distinct().filter(Files::isDirectory).toList();
+    List<Path> used = directoriesAmong(Stream.concat(places.stream(), inRoot).toList());
     List<Path> stored = used.stream().filter(StoreDirectory::isIn).toList();
     if (stored.size() > 1) {
       throw new IOException(
@@ -73,6 +76,17 @@ public final class DefaultPaths {
         .filter(place -> !place.equals(chosen))
         .forEach(place -> warn.accept(place + " has the state of another run, and is not used"));
     return chosen;
+  }
+
+  /** Each once, by the first of the paths that lead to it. */
+  private static List<Path> directoriesAmong(List<Path> paths) throws IOException {
+    Map<Path, Path> byRealPath = new LinkedHashMap<>();
+    for (Path path : paths) {
+      if (Files.isDirectory(path)) {
+        byRealPath.putIfAbsent(path.toRealPath(), path);
+      }
+    }
+    return List.copyOf(byRealPath.values());
   }
 
   /** The path itself, or the closest directory above it that is there. */

@@ -361,6 +361,26 @@ class ObedienceTest {
     assertThat(starting.pass()).isPresent();
   }
 
+  @Test
+  void norDoesAnOutdatedPassThatComesWithAWiderCredentialReplaceIt() throws IOException {
+    ana.installed.pass().orElseThrow().save(dir);
+    byte[] outdated = Pass.beside(dir.resolve("credential"));
+    Credential kept = keepAna().credential();
+    region.ca.passFor(kept).orElseThrow().save(dir);
+    byte[] pass = Pass.beside(dir.resolve("credential"));
+    answerTo(hq.instruct(ana, "", Instruction.Widen.to(kept.encode(), pass)));
+    ana.restart();
+    region.run(2 * HEAL_US);
+    Credential wider = region.ca.widen(kept, List.of("evacuation"));
+
+    Given sent = hq.instruct(ana, "", Instruction.Widen.to(wider.encode(), outdated));
+    assertThat(answerTo(sent).result()).isEqualTo(Result.DONE);
+    ana.restart();
+
+    assertThat(ana.identity().credential()).isEqualTo(wider);
+    assertThat(ana.identity().pass()).isPresent();
+  }
+
   private CertificateAuthority.Kept keepAna() {
     var deputy = region.ca.appoint(List.of("ana"), List.of("ops"), Entropy.seeded(2));
     return region.ca.keep(deputy.warrants().getFirst(), List.of(ana.installed.credential()));
