@@ -10,4 +10,4 @@
 
 **Cost.** A cell whose last line reads just like the start of a row, such as `boats,evac,med` in the third column, is still refused: two stray marks that swallow a device give the same bytes. The message says to put it on one line. A row with an impossible name, between two marks of which the second follows text, is now taken for a note.
 
-**Test.** `RosterTest.aNoteOfSeveralLinesThatHoldsNoDeviceIsIgnored`.
+**Test.** `RosterTest.aNoteOfSeveralLinesThatHoldsNoDeviceIsIgnored`. What is still refused is open, in `aCellOfGroupsMayEndInWhatReadsLikeARow`.

@@ -13,6 +13,7 @@ import harrow.node.settings.ConfigFile;
 import harrow.node.settings.FleetOptions;
 import harrow.node.settings.Options;
 import harrow.node.settings.Settings;
+import harrow.testing.OpenBug;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -163,6 +164,14 @@ class RosterTest {
     roster("name,groups,address,site\nana,ops,\"" + note + "\",port\nben,ops,,hq\n");
 
     assertThat(run(APPLY).out()).endsWith("2 new, 0 changed, 0 unchanged\n");
+  }
+
+  @Test
+  @OpenBug(id = "B2533", failsWith = "ditto mark")
+  void aCellOfGroupsMayEndInWhatReadsLikeARow() throws IOException {
+    roster("name,site,groups\nana,hq,\"ops\nboats,evac,med\"\n");
+
+    assertThat(succeed(APPLY)).contains("ana: new, for ops boats evac med");
   }
 
   @Test
