@@ -147,15 +147,22 @@ public final class Replica {
   public LiveRecord repeat(Draft draft, long claim, Stamp stamp) {
     Versions held = records.values.of(draft.key());
     Content content = claims.contentFor(claim, stamp.timeUs(), draft);
+    SignedRecord withheld = null;
     for (Held value : held.values()) {
       if (value.record().stamp().equals(stamp)
           && value.record().isOf(draft)
           && (claim == 0 || content.claimant().equals(value.record().content().claimant()))) {
-        return value.toLive(records.nowUs());
+        if (!value.record().lacksPayload()) {
+          return value.toLive(records.nowUs());
+        }
+        withheld = value.record();
       }
     }
     // The digest comes out the same only for the very same put, which may be of an earlier format.
-    Held again = records.values.signAgain(content, held);
+    Held again =
+        withheld == null
+            ? records.values.signAgain(content, held)
+            : records.sign(content, withheld.ancestry());
     if (!again.record().stamp().equals(stamp)) {
       again = records.sign(content, null);
     }

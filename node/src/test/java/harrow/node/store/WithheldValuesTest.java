@@ -11,6 +11,9 @@ import harrow.store.Held;
 import harrow.store.RecordKind;
 import harrow.store.Replica;
 import harrow.store.SignedRecord;
+import harrow.testing.OpenBug;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -161,6 +164,66 @@ class WithheldValuesTest {
         .filteredOn(SignedRecord::lacksPayload)
         .singleElement()
         .matches(record -> !Authors.hasSigned(hq.identity.credential(), Camp.GROUP, record));
+  }
+
+  /** B2550: its author has lost its disk, and was given it back without the payload. */
+  @Test
+  void aRepeatOfItsPutIsWholeAllTheSame() throws IOException {
+    SignedRecord first = hq.put("road", "open").record();
+    camp.settle();
+    radio.hasKnown("hq", 0);
+    radio.put("road", "mined");
+    camp.settle();
+    hq.kill();
+    Files.move(hq.home, hq.home.resolveSibling("lost"));
+    hq.reboot();
+    camp.link(hq, radio);
+    camp.settle();
+    assertThat(heldAt(hq)).anyMatch(held -> held.record().lacksPayload());
+
+    SignedRecord again =
+        hq.with(replica -> replica.repeat(Camp.draft("road", "open"), 0, first.stamp())).record();
+
+    assertThat(again.draft().payload().bytes()).asString(UTF_8).isEqualTo("open");
+    assertThat(again.encode()).isEqualTo(first.encode());
+  }
+
+  @Test
+  void anEarlierMemberThatHasCaughtUpDoesNotPassItOn() {
+    assertNoLeakThroughAnEarlierMember(60 * SECOND);
+  }
+
+  @Test
+  @OpenBug(id = "B2551", failsWith = "pieces with a secret")
+  void norDoesOneThatIsStillCatchingUp() {
+    assertNoLeakThroughAnEarlierMember(0);
+  }
+
+  private void assertNoLeakThroughAnEarlierMember(long headStartUs) {
+    int keys = 400;
+    Node away = arrive("away", hq);
+    camp.runFor(SECOND);
+    hq.putMany("door", keys, "the secret" + " ".repeat(2000));
+    camp.runFor(30 * SECOND);
+    for (int i = 0; i < keys; i++) {
+      radio.put(Camp.clearing("door" + i));
+    }
+    camp.runFor(30 * SECOND);
+    assertThat(hq.values()).isEmpty();
+
+    camp.stepUs = SECOND / 4;
+    camp.link(hq, away);
+    camp.runFor(headStartUs);
+    Node later = arrive("later", away);
+    List<String> heard = new ArrayList<>();
+    later.tap = piece -> heard.add(new String(piece, ISO_8859_1));
+    camp.link(away, later);
+    camp.runFor(120 * SECOND);
+
+    assertThat(fingerprintAt(later)).isEqualTo(fingerprintAt(hq));
+    assertThat(heard.stream().filter(piece -> piece.contains("secret")).count())
+        .as("pieces with a secret")
+        .isZero();
   }
 
   private void overwrite() {
