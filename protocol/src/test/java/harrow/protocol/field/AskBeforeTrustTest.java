@@ -139,6 +139,35 @@ class AskBeforeTrustTest {
   }
 
   @Test
+  void byOneThatWasOnlyOutOfRange() {
+    returnWhileAnaIsStalled(false);
+  }
+
+  @Test
+  @OpenBug(id = "B2552", failsWith = "views with ben")
+  void andByOneThatLeftAndJoinsAgain() {
+    returnWhileAnaIsStalled(true);
+  }
+
+  private void returnWhileAnaIsStalled(boolean leaves) {
+    Machine cho = field.add("cho", "camp");
+    form(List.of(cho));
+    if (leaves) {
+      cho.leave(GROUP);
+    }
+    field.run(SECOND);
+    field.cut((one, _) -> one == cho);
+    revokeBen();
+
+    cho.forgetEvents();
+    field.cut((one, other) -> one == ana && other == cho);
+    if (leaves) {
+      cho.join(GROUP);
+    }
+    meetBenFirst(List.of(cho), 3 * SECOND);
+  }
+
+  @Test
   void anOnlyPeerCannotHideTheRestOfTheLocalNetwork() {
     field.broadcasts = true;
     Machine dan = field.add("dan", "camp").start(ana).join(GROUP);
