@@ -27,7 +27,7 @@ class SharedMapTest extends PlayedGroup {
     assertThat(bo.news()).containsExactly(chat, CLOSED);
 
     killAndStart();
-    assertThat(map.outbox.size()).isZero();
+    assertThatNothingIsLeft();
   }
 
   @Test
@@ -122,7 +122,22 @@ class SharedMapTest extends PlayedGroup {
     killAndStart();
 
     assertThat(String.join("\n", log)).contains("2.cot was cut short", "ford went stale");
+    assertThatOnlyAClearingIsLeft();
+  }
+
+  /** The outbox's size leaves out a stale change, which stays until its clearing is saved. */
+  private void assertThatOnlyAClearingIsLeft() throws IOException {
     assertThat(map.outbox.size()).isZero();
+    assertThat(asked).map(each -> each.change.text()).containsExactly("");
+    asked.remove().save(1);
+    assertThatNothingIsLeft();
+  }
+
+  private void assertThatNothingIsLeft() throws IOException {
+    assertThat(map.outbox.size()).isZero();
+    map.outbox.retryAll();
+    assertThat(asked).isEmpty();
+    assertThat(disk.read()).isEmpty();
   }
 
   @Test
@@ -188,7 +203,7 @@ class SharedMapTest extends PlayedGroup {
   }
 
   @Test
-  void aSenderIsToldOfAMarkerThatCannotBeSaved() throws Malformed {
+  void aSenderIsToldOfAMarkerThatCannotBeSaved() throws Malformed, IOException {
     ana.send(OPEN);
     asked.remove().fail("the disk is full");
     pass(10_000);
@@ -199,8 +214,8 @@ class SharedMapTest extends PlayedGroup {
         .satisfiesExactly(
             first -> assertThat(first).contains("ford is not shared yet", "the disk is full"),
             last -> assertThat(last).contains("ford went stale"));
+    assertThatOnlyAClearingIsLeft();
     assertThat(bo.news()).isEmpty();
-    assertThat(map.outbox.size()).isZero();
   }
 
   @Test

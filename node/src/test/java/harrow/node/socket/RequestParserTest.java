@@ -103,6 +103,14 @@ class RequestParserTest {
     assertThat(((Result.Refused) outcome.result()).reason()).contains("no field 'date_ms'");
   }
 
+  @ParameterizedTest
+  @CsvSource({"keep_s,1", "once,true", "count_passing,true"})
+  void aFieldOfASendIsRefusedInAPut(String field, String value) {
+    String put = "{'op':'put','group':'g','ref':'r','key':'k','text':'a','%s':%s}";
+    var outcome = (Notice.Outcome) answer(put.formatted(field, value));
+    assertThat(((Result.Refused) outcome.result()).reason()).contains("no field '" + field + "'");
+  }
+
   @Test
   void aPutMayHaveADateAndWithItTheStampThatItReplaces() throws BadRequest {
     String put = "{'op':'put','group':'g','ref':'r','key':'k','text':'a',%s}";

@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** S15: nodes that share a wire version meet, and others are named as such, whichever end dials. */
 class VersionTest {
   private static final int PAYLOAD = INITIATION_NOISE + Noise.INITIATION_OVERHEAD_BYTES;
-  private static final byte OURS = Packets.VERSION;
+  private static final byte OURS = 9;
   private static final byte LATER = OURS + 1;
 
   private final Devices devices = new Devices(1);
