@@ -152,6 +152,11 @@ final class Picture {
         && nowMs.getAsLong() < entry.untilMs;
   }
 
+  /** Whether that is the latest version of its marker. */
+  boolean shows(Cot change) {
+    return markers.get(change.uid()) instanceof Entry entry && entry.shows(change);
+  }
+
   /** For how long a client may still show some version of that marker. */
   Duration riskOf(String uid) {
     return Duration.ofMillis(

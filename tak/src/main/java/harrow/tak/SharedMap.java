@@ -180,10 +180,25 @@ final class SharedMap implements Outbox.Saver {
 
   @Override
   public void onEnded(Pending item) {
-    if (item.event.kind() != Kind.CHAT
-        && (!item.isStale || picture.has(item.event.uid()))
-        && !picture.agreesWith(item.event, item.source, item.readAt)) {
-      item.source.correct(item.event.uid());
+    Cot change = item.event;
+    if (change.kind() == Kind.CHAT) {
+      return;
+    }
+    String uid = change.uid();
+    Duration left = Duration.ofMillis(item.untilMs - nowMs.getAsLong());
+    boolean outlivesItsLoss =
+        change.kind() != Kind.DELETION
+            && left.isPositive()
+            && mirror.get(uid) != null
+            && !picture.shows(change);
+    if (outlivesItsLoss) {
+      // No other client has had it, but its sender shows it, even once the winner has expired.
+      picture.noteRisk(uid, left);
+    }
+    if ((outlivesItsLoss && !picture.has(uid))
+        || ((!item.isStale || picture.has(uid))
+            && !picture.agreesWith(change, item.source, item.readAt))) {
+      item.source.correct(uid);
     }
   }
 

@@ -5,6 +5,7 @@ import static harrow.tak.Events.xml;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.client.Payload;
+import harrow.client.Put;
 import harrow.client.StoreEvent;
 import harrow.client.Value;
 import harrow.tak.CotParser.Malformed;
@@ -40,6 +41,45 @@ class MirrorTest extends PlayedGroup {
     asked.remove().save(2);
 
     assertThat(ana.news()).containsExactly(OPEN);
+  }
+
+  /** B2540. */
+  @Test
+  void aSenderWhoseChangeLosesToAnExpiredOneIsGivenADeletion() throws Malformed {
+    ana.send(OPEN);
+    told(value(3, "", true, 0));
+    asked.remove().save(2);
+
+    assertThatItDeletes(ana.news());
+  }
+
+  @Test
+  void soIsOneThatReadOnOnlyAfterTheWinnerHadExpired() throws Malformed {
+    ana.send(OPEN);
+    told(value(3, CLOSED, false, 3));
+    pass(6000);
+    assertThat(ana.news()).isEmpty();
+    asked.remove().save(2);
+
+    assertThatItDeletes(ana.news());
+    assertThatItDeletes(new Phone().news());
+  }
+
+  @Test
+  void soIsOneWhoseChangeWaitedBehindAnotherClientsThatWentStale() throws Malformed {
+    map.outbox.setOpen(false);
+    ana.send(OPEN);
+    var _ =
+        map.outbox.add(
+            new Unsaved.Held(
+                parse(CLOSED), Duration.ofSeconds(5), new Put.Date(0, Optional.empty())),
+            bo,
+            0);
+    pass(13_000);
+    map.outbox.setOpen(true);
+    asked.remove().save(1);
+
+    assertThatItDeletes(ana.news());
   }
 
   @Test
