@@ -97,6 +97,52 @@ class UnsentLinesIT extends AtAScriptedNode {
     assertThat(node.nextSend().get("text").asText()).endsWith("wait");
   }
 
+  /** B2541. Ben's tab is refused both while it is open and after a reload. */
+  @Test
+  void aWithdrawalStopsNoLineOfAnotherPersonOnThePhone() throws Exception {
+    enterAs("Maria", "hers");
+    String marias = phone.tab();
+    invited.put("his", new Person("Ben", List.of()));
+    String bens = phone.openTab(served.url() + "#t=his");
+    phone.shows("footer", "You are Ben");
+    phone
+        .switchTo(marias)
+        .run(
+            """
+            const realFetch = fetch;
+            window.isHeld = true;
+            window.fetch = (url, request) =>
+              url === "api/say" && isHeld ? Promise.reject(new Error()) : realFetch(url, request);
+            """);
+    killTheServer();
+    phone.say("the ford is out");
+    phone.row("the ford is out", "Not sent yet");
+
+    invited.remove("his");
+    serveTheInvited();
+    phone.switchTo(bens).headline("You need an invitation");
+    phone.reload();
+    phone.headline("You need an invitation");
+    phone.switchTo(marias).run("window.isHeld = false");
+
+    assertThat(node.nextSend().get("text").asText()).endsWith("the ford is out");
+  }
+
+  @Test
+  void aLineWaitsForItsAuthorIfThePageIsOpenedOnlyAfterTheWithdrawal() throws Exception {
+    enterAs("Maria", "first");
+    killTheServer();
+    phone.say("cross now");
+    phone.row("cross now", "Not sent yet");
+    phone.open("about:blank");
+    invited.clear();
+    serveTheInvited();
+    phone.open(served.url()).headline("You need an invitation");
+
+    enterAs("Maria", "second");
+    phone.row("cross now", "Not sent", "Do not send");
+  }
+
   private void enterAs(String name, String token) throws Exception {
     invited.put(token, new Person(name, List.of()));
     phone.open("about:blank");

@@ -33,11 +33,19 @@ function takeToken() {
  * @param {boolean} isAccepted
  */
 function settleToken(isAccepted) {
-  if (recall("offered") === token && (!isAccepted || save("token", token))) forget("offered");
+  if (recall("offered") === token && (!isAccepted || save("token", token))) {
+    forget("offered");
+    if (isAccepted) forget("holder");
+  }
   const own = recall("token");
   if (isAccepted || !own || own === token) return false;
   token = own;
   return true;
+}
+
+/** Whose the phone's own token is, as `Model.owner`, or the empty string if that is not known. */
+export function holder() {
+  return recall("holder");
 }
 
 /**
@@ -182,6 +190,7 @@ async function readFeed(model, stay, signal, onHeard) {
     const item = JSON.parse(line);
     // One that goes on from where the last was current changes nothing.
     if (item.type !== "hello" || item.run !== model.run || model.link !== "live") model.take(item);
+    if (item.type === "hello" && recall("token") === token) save("holder", model.owner);
     if (item.type === "live" && !stay) return "current";
   }
   return "lost";

@@ -5,7 +5,7 @@
 /** @import {Fate, Post, Tally, Tried, Typed} from "./types.js" */
 import { dropAttempt, logAttempt, loggedAttempts } from "./attempts.js";
 import { complain } from "./dom.js";
-import { ask, askAtLength, REQUEST_MS, withSlot } from "./link.js";
+import { ask, askAtLength, holder, REQUEST_MS, withSlot } from "./link.js";
 import { forget, namesStartingWith, recall, save } from "./saved.js";
 
 /**
@@ -231,9 +231,13 @@ export class Outbox {
     }
   }
 
-  /** The invitation has ended, so no line on this phone may go unasked under a later one. */
+  /**
+   * This tab's invitation has ended, and the phone's own, so their lines may not go unasked under a
+   * later one. If it is not known whose that was, nobody's may.
+   */
   onDenied() {
-    for (const name of namesStartingWith("out/")) {
+    const folders = [this.#folder, holder() ? `out/${holder()}/` : "out/"];
+    for (const name of folders.flatMap((folder) => namesStartingWith(folder))) {
       /** @type {Typed} */
       const line = JSON.parse(recall(name));
       if (!line.line && !hasFailed(line.fate)) {
