@@ -1,0 +1,7 @@
+# B2561: four devices that heal in a line take more than 10 s
+
+**Open.** Found by a model tester of the fixes to the disk and revocations. The fix of B2402 made it worse.
+
+**How it shows.** Four devices, 600 ms apart, are parted and heal in a line while a fifth is off. Ten heals of ten took 10.4 to 21.7 s, against P23. Before that fix, five of eight took about 7 s, and the rest 14 to 15 s. Where all hear each other it takes about 5 s.
+
+**Cause (read).** In a line nobody has two witnesses besides the device that it vets, so `Vetter.mayBeStalled` waits 5 s at every edge.
