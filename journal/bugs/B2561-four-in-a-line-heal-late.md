@@ -5,3 +5,5 @@
 **How it shows.** Four devices, 600 ms apart, are parted and heal in a line while a fifth is off. Ten heals of ten took 10.4 to 21.7 s, against P23. Before that fix, five of eight took about 7 s, and the rest 14 to 15 s. Where all hear each other it takes about 5 s.
 
 **Cause (read).** In a line nobody has two witnesses besides the device that it vets, so `Vetter.mayBeStalled` waits 5 s at every edge.
+
+**Test.** `LineTest.soDoFourInALine` is expected to fail. The test before it, in which all hear each other, passes.

@@ -5,3 +5,5 @@
 **How it shows.** A node stores six values while its neighbour is off, and one bit of one row is then turned over. The node knows that its store is damaged. The neighbour gets two values, and its watcher is told `caught_up` with no `watch_failed`, against P90. Three of the missing rows are sound, and moving the store away loses their only copy.
 
 **Cause (read, not confirmed).** A failing neighbour's short or empty offer counts as all that it holds. Only `isHung` makes readers wait, or warns them.
+
+**No test yet.** It showed with real nodes. A first attempt with simulated stores did not show it.
