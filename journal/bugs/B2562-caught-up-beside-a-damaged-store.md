@@ -6,4 +6,4 @@
 
 **Cause (read, not confirmed).** A failing neighbour's short or empty offer counts as all that it holds. Only `isHung` makes readers wait, or warns them.
 
-**No test yet.** It showed with real nodes. A first attempt with simulated stores did not show it.
+**Test.** `IndexDamageTest.itsNeighbourGetsTheSoundValuesOrDoesNotCatchUp` is expected to fail.

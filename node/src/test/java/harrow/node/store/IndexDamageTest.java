@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import harrow.store.PostReader;
+import harrow.store.Replica;
 import harrow.store.kept.LivePost;
+import harrow.testing.OpenBug;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -25,6 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class IndexDamageTest extends KeptCamp {
   private static final int SECTOR_BYTES = 512;
   private static final int CELL_COUNT_AT = 3;
+  private static final int THIRD_CELL_AT = 12;
 
   @ParameterizedTest
   @ValueSource(
@@ -134,6 +137,44 @@ class IndexDamageTest extends KeptCamp {
     camp.runFor(600 * SECOND);
     assertThat(ana.page().failure()).isNull();
     assertThat(held(ana)).hasSize(5);
+  }
+
+  @Test
+  @OpenBug(id = "B2562", failsWith = "the values of one that has caught up")
+  void itsNeighbourGetsTheSoundValuesOrDoesNotCatchUp() throws Exception {
+    ana.putMany("k", 6, "v");
+    ana.kill();
+    turnABitOfTheThirdRowid();
+    ana.start();
+    assertThatThrownBy(ana::page).hasMessageContaining("is damaged");
+    cy.kill();
+    bo.kill();
+    bo.start();
+    camp.nextView();
+    camp.link(ana, bo);
+    for (int i = 0; i < 60 && !bo.page().caughtUp(); i++) {
+      camp.runFor(SECOND);
+    }
+
+    Replica.Page page = bo.page();
+    if (page.caughtUp() && page.failure() == null) {
+      assertThat(page.values()).as("the values of one that has caught up").hasSizeGreaterThan(4);
+    }
+  }
+
+  private void turnABitOfTheThirdRowid() throws IOException, SQLException {
+    long page = endOfFirstPage("records") - OpenDatabase.PAGE_BYTES;
+    try (RandomAccessFile file = new RandomAccessFile(ana.file().toFile(), "rw")) {
+      file.seek(page + THIRD_CELL_AT);
+      file.seek(page + file.readUnsignedShort());
+      // The row's length comes first, in one byte or two.
+      if (file.readByte() < 0) {
+        file.seek(file.getFilePointer() + 1);
+      }
+      assertThat(file.read()).isEqualTo(3);
+      file.seek(file.getFilePointer() - 1);
+      file.write(3 ^ 32);
+    }
   }
 
   @Test
