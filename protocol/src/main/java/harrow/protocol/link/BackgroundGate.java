@@ -4,8 +4,8 @@ import static harrow.protocol.station.Agenda.NEVER;
 
 import harrow.protocol.congestion.Budget;
 import harrow.protocol.station.Agenda;
-import harrow.protocol.station.FlushPause;
 import harrow.protocol.station.Promised;
+import harrow.protocol.station.Station;
 import java.util.EnumMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +37,7 @@ final class BackgroundGate {
   private final FlowControl flow;
   private final Agenda agenda;
   private final Uplink uplink;
-  private final FlushPause flushPause;
+  private final Station station;
   private final Map<Background, Waiter> waiters = new EnumMap<>(Background.class);
 
   BackgroundGate(Link link, FlowControl flow, Links links) {
@@ -45,7 +45,7 @@ final class BackgroundGate {
     this.flow = flow;
     agenda = links.station.agenda;
     uplink = links.uplink;
-    flushPause = links.station.flushPause;
+    station = links.station;
   }
 
   boolean hasRoomFor(Background kind, @Nullable String group) {
@@ -85,11 +85,19 @@ final class BackgroundGate {
         };
   }
 
-  /** A key waits for its flush, which a thin uplink must have to itself (O14). */
   private boolean mayDrawOnUplink(Background kind, Waiter waiter, @Nullable String group) {
-    return (kind == Background.CREDENTIALS || !flushPause.isOn(agenda.nowUs()))
+    return (kind == Background.CREDENTIALS || !mayDelayAKey())
         && agenda.due(uplink.leastShare(kind).paidUpUs())
         && (flow.roomOnLink(group, false) > 0 || hasTurn(waiter));
+  }
+
+  /** A merge and a flush must have a thin uplink to themselves (O14). */
+  private boolean mayDelayAKey() {
+    if (agenda.nowUs() - link.inTouchSinceUs() < Promised.HEAL_US) {
+      // A merge begins with the link's return, some seconds before any call for a key.
+      station.mergePause.renew(agenda.nowUs());
+    }
+    return station.mergePause.isOn(agenda.nowUs()) || station.flushPause.isOn(agenda.nowUs());
   }
 
   /**

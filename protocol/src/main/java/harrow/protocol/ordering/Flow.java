@@ -135,7 +135,7 @@ final class Flow {
   /** Numbers what there is room for, and returns whether this member is still the one to do so. */
   boolean number(long spanUs, boolean hurried) {
     if (followsAFlush && !stability.isSettled()) {
-      station.flushPause.onFlushing(station.nowUs());
+      station.flushPause.renew(station.nowUs());
     }
     if (numbering == null) {
       return false;

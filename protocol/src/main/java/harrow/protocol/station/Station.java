@@ -71,7 +71,11 @@ public final class Station {
   /** Whether any of the node's groups is without an open view. */
   public boolean isChangingViews;
 
-  public final FlushPause flushPause = new FlushPause();
+  /** While some member may still be fetching the end of a view. */
+  public final KeyPause flushPause = new KeyPause(Promised.SPLIT_US);
+
+  /** While a link that has just come into touch may be carrying a merge. */
+  public final KeyPause mergePause = new KeyPause(Promised.HEAL_US);
 
   /** Since when it has been able to look for its groups, or never while it waits (R6). */
   public long briefedUs;

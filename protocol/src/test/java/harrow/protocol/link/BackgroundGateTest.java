@@ -44,7 +44,7 @@ class BackgroundGateTest {
         return;
       }
       if (isFlushing) {
-        station.flushPause.onFlushing(station.nowUs());
+        station.flushPause.renew(station.nowUs());
       }
       while (link.room() > 0) {
         link.send(frame(1), Urgency.MESSAGES);
@@ -111,13 +111,27 @@ class BackgroundGateTest {
     assertThat(bob.others).isGreaterThan(5);
   }
 
+  @Test
+  void soHasTheMergeOnALinkThatIsNew() {
+    floodAfter(2 * SECOND, Background.REGISTER, 100 * MS, 8000);
+    network.run(7 * SECOND);
+    assertThat(bob.others).isZero();
+
+    network.run(10 * SECOND);
+    assertThat(bob.others).isPositive();
+  }
+
   private void flood(Background kind, long delayUs, int rate) {
+    floodAfter(10 * SECOND, kind, delayUs, rate);
+  }
+
+  private void floodAfter(long calmUs, Background kind, long delayUs, int rate) {
     network = new Network(1, Network.Weather.calm(delayUs));
     Contact anns = new Contact("ann", "", Address.v4(1, 7400));
     Contact bobs = new Contact("bob", "", Address.v4(2, 7400));
     ann = new Flooder(anns, bobs);
     bob = new Flooder(bobs, anns);
-    network.run(10 * SECOND);
+    network.run(calmUs);
     ann.computer.uplinkRate = rate;
     ann.computer.uplinkQueueUs = 500 * MS;
     ann.kind = kind;

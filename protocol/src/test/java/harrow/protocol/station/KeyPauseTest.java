@@ -5,14 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
-class FlushPauseTest {
+class KeyPauseTest {
   @Test
   void viewsThatNeverStopChangingLeaveBulkMostOfTheTime() {
-    FlushPause pause = new FlushPause();
+    KeyPause pause = new KeyPause(Promised.SPLIT_US);
     int pausedSeconds = 0;
 
     for (int second = 0; second < 100; second++) {
-      pause.onFlushing(second * SECOND);
+      pause.renew(second * SECOND);
       pausedSeconds += pause.isOn(second * SECOND) ? 1 : 0;
     }
 
