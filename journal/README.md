@@ -1032,3 +1032,4 @@ Their pages were written while they were open.
 - [B2532](bugs/B2532-one-store-counted-twice.md): one store under two names stopped the node
 - [B2541](bugs/B2541-one-persons-withdrawal-stopped-anothers-lines.md): on a shared phone, one person's withdrawal stopped another's lines
 - [B2550](bugs/B2550-repeated-put-goes-out-as-junk.md): a repeated put goes out as a junk message
+- [B2570](bugs/B2570-least-share-slows-a-merge.md): the register's least share slows a merge over thin uplinks

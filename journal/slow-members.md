@@ -61,4 +61,4 @@ A horizon from the least measured delay was not built. Under lasting overload th
 
 ## What is left
 
-There is still no single window. `Flow` keeps four bounds for thin paths, and `FlushPause` and the link's window for a starved peer remain. A member that cannot keep up still sets its groups' pace (B545), since `stable` needs it and a flush must stay short.
+There is still no single window. `Flow` keeps four bounds for thin paths, and `KeyPause` and the link's window for a starved peer remain. A member that cannot keep up still sets its groups' pace (B545), since `stable` needs it and a flush must stay short.

@@ -12,7 +12,7 @@
 | that, without the changes to vetting instead | 3 of 16 | 2 of 60 |
 | no share while a view changes | 5 of 40 | 4 of 72 |
 | none then, nor on a link that has just come into touch | 1 of 42 | 3 of 86 |
-| **none on a link that has just come into touch** | 1 of 36 | 1 of 72 |
+| **none on a link that has just come into touch** | 1 of 42 | 2 of 96 |
 
 **Cause.** A count in one run showed the register drawing on its share in the seconds after a heal, and while the first views formed. A merge needs the uplink from the link's return, seconds before any call for a key, and the share paused only for a flush.
 It is a few kilobytes, and how they cost seconds was not traced. So the evidence is the rates alone, which are of few runs. Any such change also redraws draw 3, so that the draw now passes shows nothing by itself.
