@@ -1,9 +1,15 @@
-# B2551: a replaced value reaches a newcomer through a member that is catching up
+# B2551: a replaced value reached a newcomer through a member that was catching up
 
-**Open.** Found by a model tester of the fixes. It is a part of [B2400](B2400-replaced-value-reaches-later-members.md).
+**Found by** a model tester of the fixes. It is a part of [B2400](B2400-replaced-value-reaches-later-members.md).
 
-**How it shows.** One device puts 400 secrets and another clears them, while an earlier member is off. That member and a new device then start at one site. The newcomer's watch was told about 185 of the secrets. No fault is needed.
+**How it showed.** One device put 400 secrets and another cleared them, while an earlier member was off. That member and a new device then started at one site. The newcomer's watch was told about 185 of the secrets. No fault was needed.
 
-**Cause (read).** The earlier member is given replaced values whole, often long before what replaced them. Until then `Disclosure` takes them for current, and the exchange passes them on. A giver could send what replaced a value first.
+**Cause.** The earlier member was given replaced values whole, often long before what replaced them. Until then it took them for current, and passed them on. A member that had the secrets from before it went off did the same.
 
-**Test.** `WithheldValuesTest.norDoesOneThatIsStillCatchingUp` is expected to fail. The test before it, in which the member catches up first, passes.
+**Fix.** A reply marks each replaced value, and the taker stores one only beneath what replaced it, as it did a withheld one (X16). And a node gives a newcomer no values until it has told it that it has the records beyond it.
+
+**Cost.** A returning member fetches about half of the replaced payloads twice. Every reply reads all the records of each key that it gives. A newcomer's first values wait, for up to 10 s, while its neighbour catches up.
+
+**What is left.** A member that holds the value as current still gives it if it is cut off from the replacement, which no design can avoid, or has not fetched that within 10 s. A longer wait would let one thin link or silent member keep every newcomer without values, and the members of a ring would wait for each other.
+
+**Test.** `WithheldValuesTest.norDoesOneThatIsStillCatchingUp` and `norOneThatMetTheNewcomerFirst`.

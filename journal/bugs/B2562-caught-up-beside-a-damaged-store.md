@@ -1,9 +1,13 @@
-# B2562: beside a damaged store, a member is told that it has caught up while it lacks values
+# B2562: beside a damaged store, a member was told that it had caught up while it lacked values
 
-**Open.** Found by a model tester of the fixes to the disk and revocations.
+**Found by** a model tester of the fixes to the disk and revocations.
 
-**How it shows.** A node stores six values while its neighbour is off, and one bit of one row is then turned over. The node knows that its store is damaged. The neighbour gets two values, and its watcher is told `caught_up` with no `watch_failed`, against P90. Three of the missing rows are sound, and moving the store away loses their only copy.
+**How it showed.** A node stored six values while its neighbour was off, and one bit of one row was then turned over. The node knew that its store was damaged. The neighbour got two values, and its watcher was told `caught_up` with no `watch_failed`, against P90.
 
-**Cause (read, not confirmed).** A failing neighbour's short or empty offer counts as all that it holds. Only `isHung` makes readers wait, or warns them.
+**Cause.** A failing node's echo said that it had given all that it held, even if its replies were short or it could offer nothing.
 
-**Test.** `IndexDamageTest.itsNeighbourGetsTheSoundValuesOrDoesNotCatchUp` is expected to fail.
+**Fix.** A store that is damaged, or cannot be read, puts itself among the hung in its echo. So every member's watchers wait and are told why, and kept messages pass it over. It still gives what it can read, and an error in one range no longer undoes the whole reply.
+
+**Cost.** No watch in its view catches up until the file is moved away. Sound rows that SQLite cannot reach are not salvaged.
+
+**Test.** `IndexDamageTest.itsNeighbourGetsTheSoundValuesOrDoesNotCatchUp` and `membersBeyondItAreToldTooUntilItIsMovedAway`.

@@ -1,5 +1,6 @@
 package harrow.store;
 
+import harrow.protocol.api.Belonging;
 import harrow.protocol.api.Seniority;
 import harrow.store.SignedRecord.Form;
 import java.util.HashMap;
@@ -16,27 +17,40 @@ final class Disclosure {
   /** For how long this node has known the asker to belong, or less than any age if it does not. */
   private final long belongedUs;
 
+  /**
+   * Whether this node has only just heard of the asker's join, or has it in its view without one.
+   */
+  final boolean isForNewcomer;
+
   /** The stamps of each key's values that nothing has replaced. A key may have many writers. */
   private final Map<Slot, List<Stamp>> heads = new HashMap<>();
 
-  Disclosure(Records records, Seniority seniority, String asker) {
+  Disclosure(Records records, Belonging belonging, String asker) {
     this.records = records;
     belongedUs =
-        seniority.others().get(asker) instanceof Seniority.Join join
+        belonging.seniority().others().get(asker) instanceof Seniority.Join join
             ? records.shelf.startedUs() + records.nowUs() - join.knownUs()
             : Long.MIN_VALUE;
+    isForNewcomer =
+        belongedUs == Long.MIN_VALUE
+            ? belonging.present().containsKey(asker)
+            : belongedUs < Exchange.ECHO_US;
   }
 
   SignedRecord of(Held held) {
+    return isGuarded(held) && belongedUs <= ageUs(held)
+        ? held.record().as(Form.WITHHELD)
+        : held.record();
+  }
+
+  /** Whether it has a payload, and has been replaced. */
+  boolean isGuarded(Held held) {
     SignedRecord record = held.record();
-    boolean mayBeSecret =
-        record.content().kind() == RecordKind.VALUE
-            && !record.erased()
-            && record.draft().payload().bytes().length > 0
-            && StandIn.voiding(held) == null;
-    return mayBeSecret && belongedUs <= ageUs(held) && isReplaced(held)
-        ? record.as(Form.WITHHELD)
-        : record;
+    return record.content().kind() == RecordKind.VALUE
+        && !record.erased()
+        && record.draft().payload().bytes().length > 0
+        && StandIn.voiding(held) == null
+        && isReplaced(held);
   }
 
   /** Its age misses the time for which holders were off, and its stamp may be ahead. */

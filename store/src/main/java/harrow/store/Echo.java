@@ -39,7 +39,7 @@ final class Echo {
   /**
    * Some members of a view, by their places in it, who gave their records in that view or later.
    *
-   * @param hung those who said instead that their disks hang
+   * @param hung those who said instead that their disks hang or are damaged
    */
   record Sources(long view, BitSet members, BitSet hung) {
     static final Sources NONE = new Sources(0, new BitSet(), new BitSet());
@@ -193,7 +193,7 @@ final class Echo {
         view.id(), placesIn(view, heardIn(parts)), placesIn(view, namesIn(parts, Sources::hung)));
   }
 
-  /** Stands for a neighbour whose disk hangs. */
+  /** Stands for a member whose disk hangs or is damaged. */
   Sources ofHung(String member) {
     return new Sources(
         views.getLast().id(), new BitSet(), placesIn(views.getLast(), Set.of(member)));

@@ -25,7 +25,7 @@ final class Exchange {
    * part, is for ever. So once a neighbour has awaited a view's echo for this long, it is given
    * what there is so far, whether or not that view has lasted.
    */
-  private static final long ECHO_US = 10 * SECOND;
+  static final long ECHO_US = 10 * SECOND;
 
   /** Such a sum can grow by one member at a time, so it is passed on only this often. */
   private static final long PARTIAL_GAP_US = 3 * SECOND;
@@ -218,7 +218,7 @@ final class Exchange {
                 && partners.stream().noneMatch(Partner::isFailing));
     long partialsUs = echo.from(partner.awaitsEchoOf).enteredUs() + ECHO_US;
     boolean waits = !endsEcho && records.nowUs() < partialsUs;
-    Echo.Sources sum = endsEcho ? alone() : sourcesBeyond(partner, waits);
+    Echo.Sources sum = endsEcho ? alone(partner, failing) : sourcesBeyond(partner, waits);
     long nextUs = waits ? partialsUs : NEVER;
     if (!endsEcho && !waits) {
       Partial last = partials.getOrDefault(partner, new Partial(Echo.Sources.NONE, 0));
@@ -249,7 +249,11 @@ final class Exchange {
             () -> fingerprints(partner, failing)));
   }
 
-  private Echo.Sources alone() {
+  /** A store that cannot give all that it holds counts as one that hangs, and gives what it can. */
+  private Echo.Sources alone(Partner partner, boolean failing) {
+    if (failing && (records.isDamaged() || fingerprints(partner, true).isEmpty())) {
+      return echo.ofHung(context.identity().name());
+    }
     if (alone.view() != view.id() || alone.members().isEmpty()) {
       alone = echo.sum(List.of());
     }

@@ -77,6 +77,9 @@ final class Partner {
   private boolean owesOffer;
   private boolean owesRound;
 
+  /** Whether an offer has said that this node has the records beyond it. */
+  private boolean hasEchoed;
+
   private @Nullable Offer heard;
   private long heardSerial;
   private long theirSession;
@@ -330,7 +333,8 @@ final class Partner {
   private long answer(Responder asked, Topic topic) {
     return asked.answer(
         records::nowUs,
-        (serial, queries) -> send(topic, serial, Reply.to(queries, records, kept, neighbour)));
+        (serial, queries) ->
+            send(topic, serial, Reply.to(queries, records, kept, neighbour, hasEchoed)));
   }
 
   /** Once the last pull is over, begins one for the kinds in which the latest offer differs. */
@@ -485,6 +489,7 @@ final class Partner {
               bypass,
               hasRound ? second.sent : SecondEcho.Round.NONE);
       sentTopic = topic;
+      hasEchoed |= beyond == Gathered.RECORDS;
       sentLeadUs = records.clock.leadUs();
       sentSerial = context.serials().getAsLong();
       nextOfferUs = nowUs + gapUs();

@@ -300,7 +300,8 @@ final class Pull {
         authors.add(records.authors.check(in.raw(in.remaining())));
         records.successors.learn(authors.getLast());
       }
-      case Reply.RECORD -> onRecord(query, in);
+      case Reply.RECORD -> onRecord(query, in, false);
+      case Reply.REPLACED -> onRecord(query, in, true);
       case Reply.RECIPIENTS -> intake.onRecipients(in);
       case Reply.HEADER ->
           note(intake.onHeader(asFollow(query), authors.get(in.upTo(authors.size() - 1)), in));
@@ -335,7 +336,7 @@ final class Pull {
     resumeAt = Math.max(resumeAt, position);
   }
 
-  private void onRecord(Query query, Reader in) {
+  private void onRecord(Query query, Reader in, boolean isReplaced) {
     Credential author = authors.get(in.upTo(authors.size() - 1));
     long ageUs = LiveRecord.readAgeMs(in) * MS;
     long bornUs = records.nowUs() - records.waitedUs() - slack.queuedUs() - ageUs;
@@ -351,7 +352,8 @@ final class Pull {
           record.draft().expires()
               ? slack.freshUntilUs(record.draft().lifetimeS() * SECOND - ageUs)
               : Freshness.UNKNOWN;
-      noteGain(records.merge(new Held(record, author, bornUs, freshUntilUs)));
+      Held held = new Held(record, author, bornUs, freshUntilUs);
+      noteGain((!isReplaced || records.values.hasReplaced(held)) && records.merge(held));
       if (Keys.isTombstone(record.content())) {
         kept.posts().onFetchedTombstone(author, record.content());
         kept.posts().amendments.onFetched(record.content());

@@ -53,6 +53,11 @@ final class Records {
     return context.storage().nowUs();
   }
 
+  /** See {@link Storage#damage}. */
+  boolean isDamaged() {
+    return context.storage().damage() != null;
+  }
+
   /** See {@link Replicas#afterWaiting}. */
   long waitedUs() {
     return context.waitedUs().getAsLong();

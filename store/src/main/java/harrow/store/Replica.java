@@ -303,7 +303,7 @@ public final class Replica {
             && !records.refusesValues
             && !records.shelf.hasDamaged(),
         trouble() == null && (awaitsHungDisk || (!isServed && readers.awaitsHungDisk()))
-            ? "another member's disk is not answering"
+            ? "another member's disk is not answering, or is damaged"
             : trouble());
   }
 

@@ -55,6 +55,9 @@ final class Reply {
   /** A {@link harrow.store.kept.Proof} of the last message, which ends its run. */
   static final int PROOF = 12;
 
+  /** A {@link #RECORD} that the asker may take only beneath what has replaced it (X16). */
+  static final int REPLACED = 13;
+
   /** Gives a device outside the view the number of the state that follows ({@link Vouching}). */
   static final int STATE = 20;
 
@@ -98,29 +101,47 @@ final class Reply {
     this.records = records;
     this.kept = kept;
     this.asker = asker.name();
-    disclosure = new Disclosure(records, kept.belonging().seniority(), asker.name());
+    disclosure = new Disclosure(records, kept.belonging(), asker.name());
     isForOutsider = kept.outsiders.includes(asker);
     maxBytes = asker.way() == Neighbour.Way.SLOW ? MAX_SLOW_BYTES : MAX_BYTES;
   }
 
-  static byte[] to(List<Query> queries, Records records, Kept kept, Neighbour asker) {
+  /**
+   * Until this node {@code hasEchoed} to the asker that it has the records beyond it, it may hold
+   * values that were replaced before a newcomer joined, and so gives a newcomer none (X16).
+   */
+  static byte[] to(
+      List<Query> queries, Records records, Kept kept, Neighbour asker, boolean hasEchoed) {
     Reply reply = new Reply(records, kept, asker);
+    boolean givesValues = !reply.isForOutsider && (hasEchoed || !reply.disclosure.isForNewcomer);
     for (Query query : queries) {
-      int differing = 0;
-      switch (query) {
-        case Query _ when reply.isForOutsider && holdsValues(query.range()) -> {}
-        case Query.Compare compare -> differing = reply.compare(compare);
-        case Query.Follow follow -> reply.follow(follow);
-        case Query.Fetch(Range range, List<Item> held) ->
-            records.shelf.scan(
-                range, item -> held.stream().noneMatch(theirs -> theirs.covers(item)), reply::add);
-      }
+      int differing = givesValues || !holdsValues(query.range()) ? reply.answer(query) : 0;
       if (reply.full) {
         break;
       }
       reply.part(new Writer(4).u8(DONE).number(differing));
     }
     return reply.message.toBytes();
+  }
+
+  /** Returns the parts that differ. A damaged store gives what it can, and its offer says so. */
+  private int answer(Query query) {
+    try {
+      switch (query) {
+        case Query.Compare compare -> {
+          return compare(compare);
+        }
+        case Query.Follow follow -> follow(follow);
+        case Query.Fetch(Range range, List<Item> held) ->
+            records.shelf.scan(
+                range, item -> held.stream().noneMatch(theirs -> theirs.covers(item)), this::add);
+      }
+    } catch (StorageFailure e) {
+      if (!records.isDamaged()) {
+        throw e;
+      }
+    }
+    return 0;
   }
 
   private static boolean holdsValues(Range range) {
@@ -153,7 +174,7 @@ final class Reply {
     }
     part(
         new Writer(256)
-            .u8(RECORD)
+            .u8(disclosure.isGuarded(held) ? REPLACED : RECORD)
             .number(author)
             .number(held.ageMs(records.nowUs()))
             .raw(disclosure.of(held).encode()));

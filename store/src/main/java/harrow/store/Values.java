@@ -98,7 +98,7 @@ final class Values {
   boolean merge(Held offered) {
     Slot key = records.keyOf(offered);
     Versions held = of(key);
-    if (!withheld.admits(offered, held)) {
+    if (offered.record().lacksPayload() && !withheld.admitsBeneath(offered, held)) {
       return false;
     }
     if (rivalOf(offered, held) instanceof Held rival) {
@@ -121,6 +121,11 @@ final class Values {
     }
     settle(key, held, apply(held, next));
     return true;
+  }
+
+  /** Whether this node too knows that value to be replaced. If not, it is fetched again later. */
+  boolean hasReplaced(Held offered) {
+    return withheld.admitsBeneath(offered, of(records.keyOf(offered)));
   }
 
   /** Another device's value in the slot that earlier formats shared, where only one can stay. */

@@ -4,8 +4,8 @@ import harrow.store.SignedRecord.Form;
 import java.util.List;
 
 /**
- * Looks after the values that this node was given without their payloads (X16). It takes one only
- * beneath what has replaced it, and wants the payload once that is gone.
+ * Looks after the replaced values that this node is given (X16). It takes one only beneath what has
+ * replaced it, and wants a payload that was withheld once that is gone.
  */
 final class WithheldValues {
   /** Whether one has come ahead of what replaced it, as the order of positions may have it. */
@@ -13,9 +13,12 @@ final class WithheldValues {
 
   private boolean owesComparison;
 
-  /** Otherwise a key could lose its value to a record that says nothing, by a cut or by a lie. */
-  boolean admits(Held offered, Versions held) {
-    boolean admits = !offered.record().lacksPayload() || held.showReplaced(offered);
+  /**
+   * Otherwise a whole one would be passed on as current. And a key could lose its value to one that
+   * says nothing, by a cut or by a lie.
+   */
+  boolean admitsBeneath(Held offered, Versions held) {
+    boolean admits = held.showReplaced(offered);
     hasTurnedAway |= !admits;
     return admits;
   }

@@ -85,7 +85,9 @@ class StoreFleetTest {
     assertThat(newcomer.heard)
         .contains(
             new Notice.FromStore(
-                GROUP, new StoreNotice.WatchFailed("another member's disk is not answering")));
+                GROUP,
+                new StoreNotice.WatchFailed(
+                    "another member's disk is not answering, or is damaged")));
     assertThat(isCaughtUp(newcomer)).as("without what the hung disks hold").isFalse();
     disk(0).hangs = false;
     disk(1).hangs = false;

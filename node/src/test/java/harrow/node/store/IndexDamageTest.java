@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import harrow.store.PostReader;
 import harrow.store.Replica;
 import harrow.store.kept.LivePost;
-import harrow.testing.OpenBug;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -140,7 +139,6 @@ class IndexDamageTest extends KeptCamp {
   }
 
   @Test
-  @OpenBug(id = "B2562", failsWith = "the values of one that has caught up")
   void itsNeighbourGetsTheSoundValuesOrDoesNotCatchUp() throws Exception {
     ana.putMany("k", 6, "v");
     ana.kill();
@@ -160,6 +158,36 @@ class IndexDamageTest extends KeptCamp {
     if (page.caughtUp() && page.failure() == null) {
       assertThat(page.values()).as("the values of one that has caught up").hasSizeGreaterThan(4);
     }
+  }
+
+  /** The last stands for a file that cannot be opened at all. */
+  @ParameterizedTest
+  @ValueSource(strings = {"records", "totals", "notes", "groups", "authors", ""})
+  void membersBeyondItAreToldTooUntilItIsMovedAway(String table) throws Exception {
+    ana.putMany("k", 6, "v");
+    ana.kill();
+    long end = table.isEmpty() ? OpenDatabase.PAGE_BYTES : endOfFirstPage(table);
+    try (RandomAccessFile file = new RandomAccessFile(ana.file().toFile(), "rw")) {
+      file.seek(end - OpenDatabase.PAGE_BYTES);
+      file.write(new byte[OpenDatabase.PAGE_BYTES]);
+    }
+    ana.start();
+    cy.put("other", "v");
+    camp.nextView();
+    camp.link(ana, bo, cy);
+    List.of(bo, cy).forEach(Camp.Node::page);
+    camp.runFor(30 * SECOND);
+
+    assertThat(bo.values()).containsKey("other");
+    assertThat(List.of(bo.page(), cy.page()))
+        .noneMatch(Replica.Page::caughtUp)
+        .allSatisfy(page -> assertThat(page.failure()).contains("another member's disk"));
+
+    Files.delete(ana.file());
+    ana.tell(_ -> {});
+    camp.runFor(30 * SECOND);
+    assertThat(List.of(bo.page(), cy.page()))
+        .allMatch(page -> page.caughtUp() && page.failure() == null);
   }
 
   private void turnABitOfTheThirdRowid() throws IOException, SQLException {

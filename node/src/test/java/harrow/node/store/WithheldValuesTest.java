@@ -11,7 +11,6 @@ import harrow.store.Held;
 import harrow.store.RecordKind;
 import harrow.store.Replica;
 import harrow.store.SignedRecord;
-import harrow.testing.OpenBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,6 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** X16: a later member is not given what was replaced, and a revocation still uncovers it. */
 class WithheldValuesTest {
   private static final int KEYS = 60;
+  private static final int SECRETS = 400;
 
   @AutoClose private Camp camp;
   private Node hq;
@@ -190,31 +190,52 @@ class WithheldValuesTest {
 
   @Test
   void anEarlierMemberThatHasCaughtUpDoesNotPassItOn() {
-    assertNoLeakThroughAnEarlierMember(60 * SECOND);
+    Node away = missAClearing(false);
+    camp.link(hq, away);
+    camp.runFor(60 * SECOND);
+    assertNoLeak(away, arrive("later", away));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesOneThatIsStillCatchingUp(boolean hadTheSecrets) {
+    Node away = missAClearing(hadTheSecrets);
+    Node later = arrive("later", away);
+    camp.nextView();
+    camp.link(hq, away);
+    assertNoLeak(away, later);
   }
 
   @Test
-  @OpenBug(id = "B2551", failsWith = "pieces with a secret")
-  void norDoesOneThatIsStillCatchingUp() {
-    assertNoLeakThroughAnEarlierMember(0);
+  void norOneThatMetTheNewcomerFirst() {
+    Node away = missAClearing(false);
+    Node later = arrive("later", away);
+    camp.link(away, later);
+    camp.runFor(20 * SECOND);
+    camp.link(hq, away);
+    assertNoLeak(away, later);
   }
 
-  private void assertNoLeakThroughAnEarlierMember(long headStartUs) {
-    int keys = 400;
+  /** Returns an earlier member that was away while all the secrets were cleared. */
+  private Node missAClearing(boolean hadTheSecrets) {
     Node away = arrive("away", hq);
     camp.runFor(SECOND);
-    hq.putMany("door", keys, "the secret" + " ".repeat(2000));
+    hq.putMany("door", SECRETS, "the secret" + " ".repeat(2000));
+    if (hadTheSecrets) {
+      camp.link(hq, away);
+    }
     camp.runFor(30 * SECOND);
-    for (int i = 0; i < keys; i++) {
+    camp.cut(hq, away);
+    for (int i = 0; i < SECRETS; i++) {
       radio.put(Camp.clearing("door" + i));
     }
     camp.runFor(30 * SECOND);
     assertThat(hq.values()).isEmpty();
-
     camp.stepUs = SECOND / 4;
-    camp.link(hq, away);
-    camp.runFor(headStartUs);
-    Node later = arrive("later", away);
+    return away;
+  }
+
+  private void assertNoLeak(Node away, Node later) {
     List<String> heard = new ArrayList<>();
     later.tap = piece -> heard.add(new String(piece, ISO_8859_1));
     camp.link(away, later);
@@ -224,6 +245,7 @@ class WithheldValuesTest {
     assertThat(heard.stream().filter(piece -> piece.contains("secret")).count())
         .as("pieces with a secret")
         .isZero();
+    assertThat(heldAt(away)).hasSize(2 * SECRETS).noneMatch(held -> held.record().lacksPayload());
   }
 
   private void overwrite() {
