@@ -6,8 +6,8 @@
 
 **Cause.** The guard against stray quotation marks, which came with B2321, only counted separators.
 
-**Fix.** Such a cell is now refused only if it begins or ends with a separator, or if one of its later lines could have a device's name in the column `name`.
+**Fix.** Such a cell is now refused only if it begins or ends with a separator, or if one of its later lines could have a device's name in the column `name`. In a column of lists the second test is made only if the cell begins with a line break, since no group, name or address has a quotation mark.
 
-**Cost.** A cell whose last line reads just like the start of a row, such as `boats,evac,med` in the third column, is still refused: two stray marks that swallow a device give the same bytes. The message says to put it on one line. A row with an impossible name, between two marks of which the second follows text, is now taken for a note.
+**Cost.** A note whose last line reads just like the start of a row is still refused by its line: two marks for inches that swallow a device give the same bytes. The message says to put it on one line. A row with an impossible name, between two marks of which the second follows text, is now taken for a note.
 
-**Test.** `RosterTest.aNoteOfSeveralLinesThatHoldsNoDeviceIsIgnored`. What is still refused is open, in `aCellOfGroupsMayEndInWhatReadsLikeARow`.
+**Test.** `RosterTest.aNoteOfSeveralLinesThatHoldsNoDeviceIsIgnored`. `aCellOfGroupsMayEndInWhatReadsLikeARow` and `butNotInADittoMark`.

@@ -385,12 +385,48 @@ class CaTest {
   }
 
   @Test
-  void theEndOfALaterDeputySaysWhatAnEarlierOneLoses() {
+  void theEndOfALaterDeputySaysWhatAnEarlierOneLoses() throws IOException {
     succeed("appoint ~/ca north --groups ops-* --out ~ ana ben");
     succeed("appoint ~/ca south --groups ops-* --out ~ ben");
 
     assertThat(run("revoke ~/ca --deputy south --keep ben --out ~").err())
-        .contains("north was appointed earlier", "revoke for ben:");
+        .contains("north was appointed earlier", "can still revoke, for ben:");
+    succeed("revoke ~/north ben --out ~/field");
+    assertThat(revocationOfBen().endsSignerOf(revocationOf("field/ben"))).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"north middle", "middle north", "north south"})
+  void anEndTakesThePlaceOfNoOtherThatItDoesNotRepeat(String ended) throws IOException {
+    List<String> all = List.of("first", "north", "middle", "south");
+    all.forEach(it -> succeed("appoint ~/ca " + it + " --groups ops-* --out ~ ben"));
+    all.forEach(it -> succeed("revoke ~/" + it + " ben --out ~/by-" + it));
+
+    for (String deputy : ended.split(" ")) {
+      assertThat(run("revoke ~/ca --deputy " + deputy + " --keep ben --out ~/ended").exit())
+          .isZero();
+    }
+
+    List<Revocation> ends = new ArrayList<>();
+    for (String file : home.resolve("ended").toFile().list((_, it) -> it.endsWith("revocation"))) {
+      ends.add(revocationOf("ended/" + file.replace(".revocation", "")));
+    }
+    for (String deputy : all) {
+      Revocation its = revocationOf("by-" + deputy + "/ben");
+      assertThat(ends.stream().anyMatch(it -> it.endsSignerOf(its)))
+          .as(deputy)
+          .isEqualTo(ended.contains(deputy));
+    }
+  }
+
+  @Test
+  void aRequestThatAnEarlierVersionMadeIsSigned() throws IOException {
+    Files.writeString(
+        home.resolve("request"),
+        "harrow-request SwNhbmFz5QPqPlOVw01T4NAsJIy94aIHwpIuaWYecT9qoRU/Sxry/0or5wP0Ofopiy0VQ0RkZ51G7WGrsqf+oKnPECqtj9dgArifwsXtoGZHW9Laq7q5O3EHMGy8s7zPGhvNOqqxDHHOAAYZUdGOWvV+FYO0v9pWFOe9x328tZB2cBRrBw==\n");
+    succeed("init ~/other");
+
+    succeed("sign ~/other --groups medics --out ~/signed ~/request");
   }
 
   @Test

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -139,6 +140,34 @@ class RevokedKeyTest {
     assertThat(run("revoke ~/south ben --out ~/signed").exit()).isOne();
     succeed("issue ~/south --groups ops --out ~/field ben-2");
     succeed("show ~/south");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ca, south", "south, ca"})
+  void norByASignerThatCannotKnowOfTheRevocation(String revoker, String signer) throws IOException {
+    succeed("init ~/ca");
+    succeed("appoint ~/ca south --groups ops --out ~ ben ben-south");
+    succeed(ISSUE.replace("~/ca", "~/south"));
+    succeed("revoke ~/" + revoker + " ben --out ~");
+    String name = "ben-" + signer;
+    shell("mkdir again; cp -r keys/ben again/" + name);
+    succeed("request --same-key --out ~/again " + name);
+
+    Run run =
+        run("sign ~/%s --groups ops --out ~/signed ~/again/%s/request".formatted(signer, name));
+
+    assertThat(run.err()).contains("a key keeps its name");
+    assertThat(home.resolve("signed")).doesNotExist();
+  }
+
+  @Test
+  void aRestoredAuthoritySignsTheSameKeyUnderItsOwnName() throws IOException {
+    succeed("init ~/ca");
+    shell("cp -a ca backup");
+    succeed(ISSUE);
+    succeed("request --same-key --out ~/keys ben");
+
+    assertThat(run("sign ~/backup --groups ops --out ~/signed ~/keys/ben/request").exit()).isZero();
   }
 
   @Test

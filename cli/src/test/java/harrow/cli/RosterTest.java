@@ -13,7 +13,6 @@ import harrow.node.settings.ConfigFile;
 import harrow.node.settings.FleetOptions;
 import harrow.node.settings.Options;
 import harrow.node.settings.Settings;
-import harrow.testing.OpenBug;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -167,11 +166,18 @@ class RosterTest {
   }
 
   @Test
-  @OpenBug(id = "B2533", failsWith = "ditto mark")
   void aCellOfGroupsMayEndInWhatReadsLikeARow() throws IOException {
     roster("name,site,groups\nana,hq,\"ops\nboats,evac,med\"\n");
 
     assertThat(succeed(APPLY)).contains("ana: new, for ops boats evac med");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\"\nben,hq,\"", "\"\nben,hq,med\"", "\"ops\nben,hq,\""})
+  void butNotInADittoMark(String groups) throws IOException {
+    roster("name,site,groups\nana,hq," + groups + "\n");
+
+    assertThat(run(APPLY).err()).contains("ditto mark");
   }
 
   @Test

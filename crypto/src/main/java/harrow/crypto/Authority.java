@@ -36,7 +36,9 @@ public final class Authority {
     // valid. Nor may it vouch for what a key has signed.
     return Revocation.parse(encoded)
         .filter(it ->
-            ((it.generation() + 1) % Credential.BLOCK == 0 && !it.sparesKeys())
+            ((it.generation() + 1) % Credential.BLOCK == 0
+                    && !it.sparesKeys()
+                    && !it.leavesDeputies())
                 || Statement.signedBy(publicKey, encoded))
         .filter(it -> {
           // Any warrant for a name lets its deputy revoke it for ever (R8).

@@ -80,11 +80,14 @@ public final class CertificateAuthority {
     return new Identity(device, credential, authority, passFor(credential));
   }
 
-  /** Enrols a key under a name that is free, or that has this key already. */
+  /** Enrols a new key under a name that is free, or a key under the name that has it already. */
   public Credential sign(KeyRequest request, List<String> grants) {
     String name = request.name();
     ledger.requireUnrevoked(name, request.keys());
-    if (!isFree(name) && !keysOf(name).equals(request.keys())) {
+    if (isFree(name) && request.isOfUsedKey()) {
+      // Another signer may have revoked it, under the name that it had.
+      throw Refusals.usedKey(name);
+    } else if (!isFree(name) && !keysOf(name).equals(request.keys())) {
       throw Refusals.anotherKey(name);
     } else if (Ledger.isUnproved(entryOf(name))) {
       // A request comes from the device itself.
@@ -249,7 +252,12 @@ public final class CertificateAuthority {
 
   Revocation signRevocation(String name, int generation, List<PublicKeys> spared) {
     Optional<Warrant> warrant = warrantFor(name, 0, List.of());
-    return Revocation.sign(key, warrant, name, generation, spared);
+    return Revocation.sign(key, warrant, name, generation, spared, Revocation.NO_DEPUTY);
+  }
+
+  private Revocation signEnd(Warrant ended, List<PublicKeys> spared, int leavesUpTo) {
+    return Revocation.sign(
+        key, Optional.empty(), ended.name(), ended.lastGeneration(), spared, leavesUpTo);
   }
 
   /** Makes a deputy for these names. It is told their keys, and those that are revoked. */
@@ -302,6 +310,11 @@ public final class CertificateAuthority {
    *     an earlier version gave it a new key.
    */
   public Kept keep(Warrant warrant, List<Credential> held) {
+    return keep(warrant, held, Revocation.NO_DEPUTY);
+  }
+
+  /** The same, but deputies whose warrants go no further than that generation can still revoke. */
+  public Kept keep(Warrant warrant, List<Credential> held, int leavesUpTo) {
     requireNoDeputy();
     String name = warrant.name();
     Credential brought = Collections.max(held, Credential.BY_RANK);
@@ -311,7 +324,7 @@ public final class CertificateAuthority {
         latestOf(name).filter(it -> it.isLaterOfSameDevice(brought)).orElse(brought);
     held.forEach(ledger::requireUnrevoked);
     List<PublicKeys> spared = held.stream().map(Credential::keys).distinct().sorted().toList();
-    Revocation end = signRevocation(name, warrant.lastGeneration(), spared);
+    Revocation end = signEnd(warrant, spared, leavesUpTo);
     if (!end.covers(latest)) {
       return new Kept(end, latest);
     }
@@ -325,7 +338,7 @@ public final class CertificateAuthority {
    * A deputy's end for a name that has been issued again here since the appointment, and whose
    * device therefore goes on. Empty for any other name.
    */
-  public Optional<Revocation> keepIfIssuedSince(Warrant warrant) {
+  public Optional<Revocation> keepIfIssuedSince(Warrant warrant, int leavesUpTo) {
     requireNoDeputy();
     LedgerEntry entry = entryOf(warrant.name());
     if (!entry.isInUse()
@@ -335,7 +348,7 @@ public final class CertificateAuthority {
       return Optional.empty();
     }
     List<PublicKeys> spared = entry.keys().stream().toList();
-    return Optional.of(signRevocation(warrant.name(), warrant.lastGeneration(), spared));
+    return Optional.of(signEnd(warrant, spared, leavesUpTo));
   }
 
   /** Whether that name has since been given to another deputy, or kept at another's end. */

@@ -273,17 +273,12 @@ public final class CredentialFiles {
     TextFiles.writeLine(file, REVOCATION, revocation.encode(), PUBLIC);
   }
 
-  /**
-   * Whether the file holds that authority's revocation of the same name, and of more generations.
-   */
-  public static boolean holdsWider(Path file, Revocation revocation, Authority authority) {
+  /** That authority's revocation, if the file holds one. */
+  public static Optional<Revocation> findRevocation(Path file, Authority authority) {
     try {
-      return authority
-          .checkRevocation(loadRevocation(file))
-          .filter(there -> there.name().equals(revocation.name()) && there.supersedes(revocation))
-          .isPresent();
+      return authority.checkRevocation(loadRevocation(file));
     } catch (CredentialException absentOrDamaged) {
-      return false;
+      return Optional.empty();
     }
   }
 

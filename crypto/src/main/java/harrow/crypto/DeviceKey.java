@@ -33,7 +33,12 @@ public final class DeviceKey {
 
   /** What to carry to the authority to have this key enrolled under the name. */
   public KeyRequest request(String name) {
-    return KeyRequest.sign(signingKey, name, dhSecret.blind());
+    return KeyRequest.sign(signingKey, name, dhSecret.blind(), false);
+  }
+
+  /** The same for a key that may have been enrolled before. */
+  public KeyRequest requestAgain(String name) {
+    return KeyRequest.sign(signingKey, name, dhSecret.blind(), true);
   }
 
   PublicKeys publicKeys() {

@@ -27,6 +27,12 @@ final class Refusals {
             revokedAs, name);
   }
 
+  static IllegalArgumentException usedKey(String name) {
+    return of(
+        "that request was made with --same-key, and a key keeps its name: put the file `credential` that shows it to be the key of '%s' beside the request, or else make a new key in an empty directory",
+        name);
+  }
+
   static String letIn(String name) {
     return "a revoked key has been signed again as '%s', so whoever holds it is NOT shut out: run `harrow ca revoke CA_DIR %1$s`, announce that, and enrol the true device under a new name"
         .formatted(name);

@@ -13,12 +13,16 @@ import java.util.Optional;
  * only if its signature was checked, or made, by this process.
  *
  * <p>The authority or a deputy revokes a name {@linkplain #FOR_EVER for ever}. A deputy's end voids
- * only as far as its warrant goes, and may list keys whose device is kept. Earlier versions signed
- * lower generations, and gave the name to a replacement beyond them.
+ * only as far as its warrant goes, may list keys whose device is kept, and may leave earlier
+ * deputies able to revoke. Earlier versions signed lower generations, and gave the name to a
+ * replacement beyond them.
  */
 public final class Revocation {
   /** The end of a block, and beyond every generation that any version has issued. */
   public static final int FOR_EVER = 999_999_999;
+
+  /** For an end that leaves no earlier deputy in office. */
+  public static final int NO_DEPUTY = -1;
 
   /** Keeps the statement under 512 bytes. */
   private static final int MAX_SPARED = 16;
@@ -31,13 +35,17 @@ public final class Revocation {
   private final int generation;
   private final List<byte[]> spared = new ArrayList<>();
 
+  /** It says nothing of the deputies whose warrants go no further than this. */
+  private final int leavesUpTo;
+
   private Revocation(byte[] encoded, ByteBuffer fields) {
     this.encoded = encoded;
     name = Names.checkNode(Statement.getText(fields));
     generation = fields.getInt();
-    while (fields.hasRemaining() && spared.size() < MAX_SPARED) {
+    while (fields.remaining() > Integer.BYTES && spared.size() < MAX_SPARED) {
       spared.add(Statement.getBytes(fields, PublicKeys.DIGEST_BYTES));
     }
+    leavesUpTo = fields.hasRemaining() ? fields.getInt() : NO_DEPUTY;
   }
 
   static Revocation sign(
@@ -45,15 +53,19 @@ public final class Revocation {
       Optional<Warrant> warrant,
       String name,
       int generation,
-      List<PublicKeys> spared) {
+      List<PublicKeys> spared,
+      int leavesUpTo) {
     if (spared.size() > MAX_SPARED) {
       throw new IllegalArgumentException("at most " + MAX_SPARED + " keys of a name can be kept");
     }
-    int size = 1 + Names.checkNode(name).length() + Integer.BYTES;
+    int size = 1 + Names.checkNode(name).length() + 2 * Integer.BYTES;
     ByteBuffer fields = ByteBuffer.allocate(size + spared.size() * PublicKeys.DIGEST_BYTES);
     Statement.putText(fields, name);
     fields.putInt(generation);
     spared.forEach(each -> fields.put(each.digest()));
+    if (leavesUpTo != NO_DEPUTY) {
+      fields.putInt(leavesUpTo);
+    }
     return parse(Statement.REVOCATION.sign(key, fields, warrant)).orElseThrow();
   }
 
@@ -107,20 +119,39 @@ public final class Revocation {
   public boolean supersedes(Revocation other) {
     if (generation != other.generation) {
       return generation > other.generation;
+    } else if (spared.size() != other.spared.size()) {
+      return spared.size() > other.spared.size();
     }
     // The authority's kind is the lower byte.
-    return spared.size() == other.spared.size()
+    return leavesUpTo == other.leavesUpTo
         ? Arrays.compare(encoded, other.encoded) < 0
-        : spared.size() > other.spared.size();
+        : leavesUpTo < other.leavesUpTo;
+  }
+
+  /** Whether it supersedes the other, and ends every deputy that the other does. */
+  public boolean outdates(Revocation other) {
+    return supersedes(other)
+        && (generation == FOR_EVER
+            || !other.isAuthoritys()
+            || (isAuthoritys() && leavesUpTo <= other.leavesUpTo));
+  }
+
+  public boolean isAuthoritys() {
+    return Statement.REVOCATION.warrantIn(encoded).isEmpty();
+  }
+
+  boolean leavesDeputies() {
+    return leavesUpTo != NO_DEPUTY;
   }
 
   /** Whether this is the authority's, and ends the deputy that has signed the other. */
   public boolean endsSignerOf(Revocation other) {
     return name.equals(other.name)
-        && Statement.REVOCATION.warrantIn(encoded).isEmpty()
+        && isAuthoritys()
         && Statement.REVOCATION
             .warrantIn(other.encoded)
-            .filter(warrant -> warrant.lastGeneration() <= generation)
+            .map(Warrant::lastGeneration)
+            .filter(last -> leavesUpTo < last && last <= generation)
             .isPresent();
   }
 

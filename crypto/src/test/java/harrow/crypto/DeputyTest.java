@@ -80,7 +80,8 @@ class DeputyTest {
   @Test
   void itCannotSpareAKeyItself() {
     List<PublicKeys> own = List.of(DeviceKey.create(entropy).publicKeys());
-    Revocation forged = Revocation.sign(key, Optional.of(warrant), "cho", 999, own);
+    Revocation forged =
+        Revocation.sign(key, Optional.of(warrant), "cho", 999, own, Revocation.NO_DEPUTY);
 
     assertThat(authority.checkRevocation(forged.encode())).isEmpty();
   }
@@ -139,6 +140,8 @@ class DeputyTest {
   }
 
   private byte[] revocation(String name, int generation) {
-    return Revocation.sign(key, Optional.of(warrant), name, generation, List.of()).encode();
+    return Revocation.sign(
+            key, Optional.of(warrant), name, generation, List.of(), Revocation.NO_DEPUTY)
+        .encode();
   }
 }

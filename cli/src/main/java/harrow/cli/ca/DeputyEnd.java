@@ -1,6 +1,5 @@
 package harrow.cli.ca;
 
-import harrow.cli.front.Words;
 import harrow.crypto.CertificateAuthority;
 import harrow.crypto.CertificateAuthority.Kept;
 import harrow.crypto.Credential;
@@ -14,12 +13,11 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -58,6 +56,7 @@ final class DeputyEnd {
 
   private final List<String> issuedSince = new ArrayList<>();
   private final List<String> revoked = new ArrayList<>();
+  private @Nullable DeputyTerms terms;
 
   void check(CommandLine command) {
     if (!isWanted() && (restLost || !lost.isEmpty() || !devices.isEmpty())) {
@@ -75,7 +74,9 @@ final class DeputyEnd {
       return List.of();
     }
 
-    Map<String, Warrant> warrants = warrantsOf(ca, directory);
+    DeputyTerms all = new DeputyTerms(directory, ca.authority(), deputies);
+    terms = all;
+    Map<String, Warrant> warrants = all.ending();
     for (String name : lost) {
       requireAmong(warrants.keySet(), name);
       var _ = ca.revokeUnchecked(name);
@@ -86,12 +87,13 @@ final class DeputyEnd {
     for (Warrant warrant : warrants.values()) {
       String name = warrant.name();
       if (held.get(name) instanceof List<Credential> credentials) {
-        Kept kept = ca.keep(warrant, credentials);
+        Kept kept = ca.keep(warrant, credentials, all.leftUpTo(name));
         Enrolment.requireOwn(out.resolve(name), kept.credential());
         successors.add(kept.credential());
         ends.add(kept.end());
       } else if (!restLost
-          && ca.keepIfIssuedSince(warrant).orElse(null) instanceof Revocation end) {
+          && ca.keepIfIssuedSince(warrant, all.leftUpTo(name)).orElse(null)
+              instanceof Revocation end) {
         issuedSince.add(name);
         ends.add(end);
       } else if (restLost || isRevoked(ca, name) || isLostByDefault(ca, warrant)) {
@@ -127,21 +129,6 @@ final class DeputyEnd {
 
   private static boolean isRevoked(CertificateAuthority ca, String name) {
     return ca.ledger().get(name) instanceof LedgerEntry entry && entry.revoked().coversAll();
-  }
-
-  private Map<String, Warrant> warrantsOf(CertificateAuthority ca, Path directory)
-      throws IOException {
-    BinaryOperator<Warrant> wider =
-        BinaryOperator.maxBy(Comparator.comparingInt(Warrant::lastGeneration));
-    Map<String, Warrant> byName = new TreeMap<>();
-    for (String deputy : deputies) {
-      Path record = WarrantFiles.ofDeputy(directory, deputy);
-      if (Files.notExists(record)) {
-        throw new IOException(directory + " has appointed no deputy called " + deputy);
-      }
-      WarrantFiles.load(record, ca.authority()).forEach(it -> byName.merge(it.name(), it, wider));
-    }
-    return byName;
   }
 
   private Map<String, List<Credential>> credentialsOfKept(
@@ -205,26 +192,9 @@ final class DeputyEnd {
     }
   }
 
-  /** An end voids all the generations below its warrant too, which earlier deputies have. */
-  void warnOfEarlierDeputies(CertificateAuthority ca, Path directory, PrintWriter err)
-      throws IOException {
-    Map<String, Warrant> ended = warrantsOf(ca, directory);
-    for (String other : isWanted() ? WarrantFiles.deputiesOf(directory) : List.<String>of()) {
-      List<String> names =
-          WarrantFiles.hasEnded(directory, other)
-              ? List.of()
-              : WarrantFiles.load(WarrantFiles.ofDeputy(directory, other), ca.authority()).stream()
-                  .filter(it ->
-                      ended.get(it.name()) instanceof Warrant later
-                          && later.lastGeneration() >= it.lastGeneration())
-                  .map(Warrant::name)
-                  .filter(name -> !isRevoked(ca, name))
-                  .toList();
-      if (!names.isEmpty()) {
-        err.println(
-            "warning: %s was appointed earlier, and can no longer sign or revoke for %s: appoint a new deputy for those"
-                .formatted(other, Words.list(names)));
-      }
+  void warnOfEarlierDeputies(CertificateAuthority ca, PrintWriter err) {
+    if (terms != null) {
+      terms.warnings(name -> !isRevoked(ca, name)).forEach(it -> err.println("warning: " + it));
     }
   }
 

@@ -50,7 +50,7 @@ final class RequestCommand implements Callable<Integer> {
         sameKey
             ? CredentialFiles.loadDeviceKey(directory.resolve(CredentialFiles.DEVICE_KEY))
             : newKeyIn(directory);
-    KeyRequest request = key.request(name);
+    KeyRequest request = sameKey ? key.requestAgain(name) : key.request(name);
     try {
       CredentialFiles.saveRequest(file, request);
     } catch (IOException e) {

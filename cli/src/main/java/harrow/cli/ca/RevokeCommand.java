@@ -78,12 +78,11 @@ final class RevokeCommand implements Callable<Integer> {
       throw new ParameterException(spec.commandLine(), "name a device to revoke");
     }
     PrintWriter say = spec.commandLine().getOut();
-    Map<String, Revocation> revoked = revoke();
+    List<Path> files = revoke();
     if (socket == null) {
       say.println("no node knows yet: give it to any one with `harrow ca announce`");
       return 0;
     }
-    List<Path> files = revoked.values().stream().map(this::fileOf).toList();
     List<String> failures = AnnounceCommand.announce(socket, files, say).failures();
     if (!failures.isEmpty()) {
       throw new IOException(String.join("; ", failures));
@@ -91,7 +90,8 @@ final class RevokeCommand implements Callable<Integer> {
     return 0;
   }
 
-  private Map<String, Revocation> revoke() throws IOException {
+  /** Returns the files to announce. */
+  private List<Path> revoke() throws IOException {
     try (OpenAuthority open = new OpenAuthority(directory, passphrase)) {
       CertificateAuthority ca = open.ca();
       Map<String, Revocation> revoked = new LinkedHashMap<>();
@@ -107,12 +107,13 @@ final class RevokeCommand implements Callable<Integer> {
       ends.forEach(each -> revoked.put(each.name(), each));
       open.saveLedger();
       deputyEnd.handOut(open, out, spec.commandLine().getOut());
+      List<Path> files = new ArrayList<>();
       for (Revocation revocation : revoked.values()) {
-        write(revocation, ca.authority());
+        files.addAll(write(revocation, ca.authority()));
       }
       deputyEnd.markEnded(directory);
-      deputyEnd.warnOfEarlierDeputies(ca, directory, spec.commandLine().getErr());
-      return revoked;
+      deputyEnd.warnOfEarlierDeputies(ca, spec.commandLine().getErr());
+      return files;
     }
   }
 
@@ -129,19 +130,27 @@ final class RevokeCommand implements Callable<Integer> {
   }
 
   /**
-   * The file that is there may not have been announced yet, so it never gives way to a narrower.
+   * The file that is there may not have been announced yet, so it gives way only to one that does
+   * all that it does. Returns the files that count.
    */
-  private void write(Revocation revocation, Authority authority) throws IOException {
-    Path file = fileOf(revocation);
-    if (CredentialFiles.holdsWider(file, revocation, authority)) {
-      spec.commandLine().getOut().println("kept " + file + ", which voids that and more");
-    } else {
-      CredentialFiles.saveRevocation(file, revocation);
-      spec.commandLine().getOut().println("wrote " + file);
+  private List<Path> write(Revocation revocation, Authority authority) throws IOException {
+    PrintWriter say = spec.commandLine().getOut();
+    Path usual = out.resolve(revocation.name() + ".revocation");
+    Revocation there =
+        CredentialFiles.findRevocation(usual, authority)
+            .filter(it -> it.name().equals(revocation.name()) && !it.equals(revocation))
+            .orElse(null);
+    if (there != null && there.outdates(revocation)) {
+      say.println("kept " + usual + ", which voids that and more");
+      return List.of(usual);
     }
-  }
-
-  private Path fileOf(Revocation revocation) {
-    return out.resolve(revocation.name() + ".revocation");
+    boolean needsBoth = there != null && !revocation.outdates(there);
+    Path file =
+        needsBoth
+            ? out.resolve(revocation.name() + "+" + revocation.generation() + ".revocation")
+            : usual;
+    CredentialFiles.saveRevocation(file, revocation);
+    say.println("wrote " + file + (needsBoth ? ", and kept " + usual + ": announce both" : ""));
+    return needsBoth ? List.of(usual, file) : List.of(file);
   }
 }

@@ -39,9 +39,10 @@ final class RosterFile {
   /**
    * A row as it stands in the file.
    *
-   * @param suspects its cells, unchanged, in which quotation marks may have taken in others
+   * @param suspects its cells, unchanged and by column, in which quotation marks may have taken in
+   *     others
    */
-  private record Cells(int line, List<String> texts, List<String> suspects) {
+  private record Cells(int line, List<String> texts, Map<Integer, String> suspects) {
     List<String> folded() {
       return texts.stream().map(RosterFile::fold).toList();
     }
@@ -53,6 +54,7 @@ final class RosterFile {
 
   private static final List<String> COLUMNS =
       List.of("name", "groups", "join", "site", "peers", "coordinators");
+  private static final List<String> LISTS = List.of("groups", "join", "peers", "coordinators");
   private static final String SEPARATORS = ",;\t";
   private static final Pattern SPACES = Pattern.compile("[\\h\\v]+");
 
@@ -119,10 +121,10 @@ final class RosterFile {
       while (parser.nextToken() == JsonToken.START_ARRAY) {
         List<String> texts = new ArrayList<>();
         int breaks = 0;
-        List<String> suspects = new ArrayList<>();
+        Map<Integer, String> suspects = new HashMap<>();
         while (parser.nextToken() == JsonToken.VALUE_STRING) {
           if (mayHaveTakenIn(parser.getText(), separator, texts.size())) {
-            suspects.add(parser.getText());
+            suspects.put(texts.size(), parser.getText());
           }
           breaks += (int) parser.getText().chars().filter(c -> c == '\n').count();
           texts.add(SPACES.matcher(parser.getText()).replaceAll(" ").strip());
@@ -151,10 +153,17 @@ final class RosterFile {
             && lastLine.matches("([^%s]*%1$s(?! )){%d}[^%1$s]*".formatted(separator, column)));
   }
 
-  /** It has if a mark stood alone in its cell, or if one of its later lines can be a device's. */
-  private boolean hasTakenIn(String suspect) {
+  /**
+   * It has if a mark stood alone in its cell, or if one of its later lines can be a device's. In a
+   * list, though, a mark that touches an item can only be a quotation's, since no item has one.
+   */
+  private boolean hasTakenIn(int column, String suspect) {
+    boolean isQuotedList =
+        column < header.size()
+            && LISTS.contains(header.get(column))
+            && !suspect.matches("(?s) *\\R.*");
     return suspect.matches("(?s) *%s.*|.*%1$s *".formatted(separator))
-        || suspect.lines().skip(1).anyMatch(this::canBeRow);
+        || (!isQuotedList && suspect.lines().skip(1).anyMatch(this::canBeRow));
   }
 
   private boolean canBeRow(String line) {
@@ -184,7 +193,8 @@ final class RosterFile {
 
   private void take(Cells cells) {
     try {
-      if (cells.suspects().stream().anyMatch(this::hasTakenIn)) {
+      if (cells.suspects().entrySet().stream()
+          .anyMatch(it -> hasTakenIn(it.getKey(), it.getValue()))) {
         throw new IllegalArgumentException(
             "a quotation mark takes in the cells up to the next one: write out what a ditto mark stands for, or put the cell on one line");
       } else if (cells.isHeader()) {

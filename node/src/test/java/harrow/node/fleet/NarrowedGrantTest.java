@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.crypto.Credential;
 import harrow.crypto.Entropy;
+import harrow.crypto.Revocation;
 import harrow.crypto.Warrant;
 import harrow.node.clients.KeptRequest;
 import harrow.node.clients.Notice;
@@ -94,7 +95,7 @@ class NarrowedGrantTest {
     saveWhileCutOff();
     Warrant warrant = appoint();
     takeBoatsAway();
-    byte[] end = region.ca.keepIfIssuedSince(warrant).orElseThrow().encode();
+    byte[] end = region.ca.keepIfIssuedSince(warrant, Revocation.NO_DEPUTY).orElseThrow().encode();
 
     cho.switchboard().protocol().revoke(region.nowUs, end);
     region.cutOff.clear();

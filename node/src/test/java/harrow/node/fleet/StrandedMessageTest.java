@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.crypto.Credential;
 import harrow.crypto.Entropy;
+import harrow.crypto.Revocation;
 import harrow.crypto.Warrant;
 import harrow.node.clients.KeptRequest;
 import harrow.node.clients.Request;
@@ -55,7 +56,7 @@ class StrandedMessageTest {
   @Test
   @OpenBug(id = "B2345", failsWith = "the message or a gap")
   void evenIfADeputysEndHasRevokedTheEarlierCredential() {
-    byte[] end = region.ca.keepIfIssuedSince(warrant).orElseThrow().encode();
+    byte[] end = region.ca.keepIfIssuedSince(warrant, Revocation.NO_DEPUTY).orElseThrow().encode();
     cho.switchboard().protocol().revoke(region.nowUs, end);
 
     assertItIsNotLostInSilence();

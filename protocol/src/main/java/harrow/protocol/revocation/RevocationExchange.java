@@ -324,7 +324,7 @@ public final class RevocationExchange {
     }
     if (!areInTime) {
       throw new IllegalArgumentException(
-          "the deputy that signed it, or a later one for that name, has been ended: revoke that name at the authority");
+          "the deputy that signed it has been ended, by itself or together with a later one: revoke that name at the authority");
     }
     return areTrue;
   }

@@ -19,8 +19,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The newest revocation known for each name, and its newest as lost if that is another (R8). The
- * authority bounds the names.
+ * The newest revocation known for each name, its newest as lost, and each end of a deputy that no
+ * later one repeats (R8). The authority bounds the names and the ends.
  */
 public final class Revocations {
   /** What came of offering a statement. */
@@ -40,6 +40,10 @@ public final class Revocations {
   private final Authority authority;
   private final Map<String, Revocation> byName = new TreeMap<>();
   private final Map<String, Revocation> losses = new TreeMap<>();
+
+  /** The authority's statements that no other outdates, for names that are not revoked for ever. */
+  private final Map<String, List<Revocation>> ends = new TreeMap<>();
+
   private final Map<Long, Revocation> byFingerprint = new TreeMap<>();
 
   /** The fingerprints of true statements that later ones cover. */
@@ -80,7 +84,7 @@ public final class Revocations {
     if (isFirstNode
         && byName.get(revocation.name()) instanceof Revocation held
         && revocation.supersedes(held)
-        && held.endsSignerOf(revocation)) {
+        && heldFor(held.name()).anyMatch(it -> it.endsSignerOf(revocation))) {
       return Verdict.TOO_LATE;
     }
     List<Revocation> before = heldFor(revocation.name()).toList();
@@ -104,14 +108,27 @@ public final class Revocations {
 
   private void keep(Revocation revocation) {
     BinaryOperator<Revocation> later = (held, next) -> next.supersedes(held) ? next : held;
-    byName.merge(revocation.name(), revocation, later);
+    if (byName.merge(revocation.name(), revocation, later).extent().coversAll()) {
+      ends.remove(revocation.name());
+    } else if (revocation.isAuthoritys()) {
+      ends.merge(revocation.name(), List.of(revocation), Revocations::inForce);
+    }
     if (revocation.isLoss()) {
       losses.merge(revocation.name(), revocation, later);
     }
   }
 
+  private static List<Revocation> inForce(List<Revocation> held, List<Revocation> offered) {
+    List<Revocation> all = Stream.concat(held.stream(), offered.stream()).distinct().toList();
+    return all.stream().filter(each -> all.stream().noneMatch(it -> it.outdates(each))).toList();
+  }
+
   private Stream<Revocation> heldFor(String name) {
-    return Stream.concat(Stream.ofNullable(losses.get(name)), Stream.ofNullable(byName.get(name)))
+    return Stream.of(
+            Stream.ofNullable(losses.get(name)),
+            ends.getOrDefault(name, List.of()).stream(),
+            Stream.ofNullable(byName.get(name)))
+        .flatMap(some -> some)
         .distinct();
   }
 

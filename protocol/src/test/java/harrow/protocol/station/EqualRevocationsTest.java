@@ -49,6 +49,30 @@ class EqualRevocationsTest {
     }
   }
 
+  /** A thief with a later deputy must not be able to make nodes forget an earlier one's end. */
+  @Test
+  void anEndIsKeptUntilTheAuthorityRepeatsIt() {
+    CertificateAuthority ca = CertificateAuthority.create(Entropy.system());
+    var cho = List.of(ca.issue("cho", List.of("ops"), Entropy.system()).credential());
+    var north = ca.appoint(List.of("cho"), List.of("ops"), Entropy.system()).warrants().getFirst();
+    CertificateAuthority south = ca.appoint(List.of("cho"), List.of("ops"), Entropy.system());
+    byte[] first = ca.keep(north, cho).end().encode();
+    byte[] thiefs = EarlierAuthority.revoke(south, "cho", north.lastGeneration() + 100).encode();
+    byte[] second =
+        ca.keep(south.warrants().getFirst(), cho, north.lastGeneration()).end().encode();
+    byte[] both = ca.keep(south.warrants().getFirst(), cho).end().encode();
+
+    for (var order : List.of(List.of(first, thiefs, second), List.of(second, thiefs, first))) {
+      Revocations known = new Revocations(ca.authority());
+      order.forEach(known::offer);
+      assertThat(known.statements()).containsExactlyInAnyOrder(first, thiefs, second);
+      known.offer(both);
+      order.forEach(known::offer);
+      assertThat(known.statements()).containsExactlyInAnyOrder(thiefs, both);
+      assertThat(known.fingerprints()).hasSize(2);
+    }
+  }
+
   @Test
   void anEndThatListsAKeyReplacesOneThatListsNoneUntilTheNameIsRevoked() {
     CertificateAuthority ca = CertificateAuthority.create(Entropy.system());

@@ -97,14 +97,37 @@ class DeputyEndTest {
   }
 
   @Test
-  @OpenBug(id = "B2340", failsWith = "a deputy in office")
   void theEndOfALaterDeputyLeavesAnEarlierOneAbleToRevoke() {
-    Warrant later = appoint("ben").warrants().getFirst();
-    ana.revoke(mesh.ca.keep(later, List.of(ben.credential())).end().encode());
+    ana.revoke(endOfALaterDeputy());
 
     Throwable refusal = catchThrowable(() -> ana.revoke(north.revoke("ben").encode()));
 
     assertThat(refusal).as("the refusal of a deputy in office").isNull();
+  }
+
+  /** An authority that was restored from before north's end takes north to be in office. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void butPutsNoneBackThatWasEnded(boolean laterEndComesFirst) {
+    List<byte[]> ends = List.of(kept.end().encode(), endOfALaterDeputy());
+    for (byte[] end : laterEndComesFirst ? ends.reversed() : ends) {
+      ana.revoke(end);
+      mesh.runFor(5 * SECOND);
+    }
+    ana.restart(ana.disk()).join(GROUP);
+    Host newcomer = mesh.start(mesh.enrol("dan", GROUP), "").join(GROUP);
+    mesh.runFor(10 * SECOND);
+
+    byte[] stolen = north.revoke("ben").encode();
+    for (Host host : List.of(ana, cho, newcomer)) {
+      assertThatThrownBy(() -> host.revoke(stolen)).hasMessageContaining("has been ended");
+    }
+  }
+
+  private byte[] endOfALaterDeputy() {
+    Warrant later = appoint("ben").warrants().getFirst();
+    int leaves = north.warrants().getFirst().lastGeneration();
+    return mesh.ca.keep(later, List.of(ben.credential()), leaves).end().encode();
   }
 
   private CertificateAuthority appoint(String name) {
