@@ -267,7 +267,7 @@ The reports of the large runs are in [results/](results).
 - [B785](bugs/B785-one-name-for-two-nodes.md): `netcheck` does not miss the second node of one name (no fix exists)
 - [B816](bugs/B816-no-pass-shows-grants.md): a device without a pass shows its groups to a relay
 - [B821](bugs/B821-replacement-born-revoked.md): a name that only another copy has revoked is issued void (no fix exists)
-- [B1600](bugs/B1600-ended-deputy-revokes.md): an ended deputy can revoke a kept device through a node that has not heard (open)
+- [B1600](bugs/B1600-ended-deputy-revokes.md): an ended deputy can revoke a kept device through a node that has not heard (a limit)
 - [B840](bugs/B840-default-hold-waited-in-vain.md): under lasting overload, a send waited all its 30 s to be refused
 - [B842](bugs/B842-false-list-released-min-members.md): a false root releases a `min_members` send
 - [B849](bugs/B849-slow-cores-fall-behind.md): large, busy groups fall behind on slow cores
@@ -289,7 +289,7 @@ The reports of the large runs are in [results/](results).
 - [B2281](bugs/B2281-send-overtakes-a-fired-will.md): a send overtakes the will that its client has fired
 - [B2287](bugs/B2287-puback-for-nobody.md): a PUBACK for a reading that is kept for nobody
 - [B2335](bugs/B2335-long-news-stalls-a-thin-site.md): a deputy's end took 25 s to shut a device out of a thin site (mended in part)
-- [B2340](bugs/B2340-later-deputys-end-disarms-an-earlier.md): the end of a later deputy disarms an earlier one
+- [B2340](bugs/B2340-later-deputys-end-disarms-an-earlier.md): the end of a later deputy disarmed an earlier one
 - [B2342](bugs/B2342-false-root-lists-anybody.md): a false root can list members that are not there
 - [B2343](bugs/B2343-root-never-calls-the-roll.md): a listed root can keep a departed member's key in use
 - [B2344](bugs/B2344-restored-coordinators-slow-clock-loses-after-a-move.md): after a move, a restored coordinator with a slow clock loses to its own earlier instruction
@@ -306,15 +306,15 @@ The reports of the large runs are in [results/](results).
 - [B2520](bugs/B2520-one-publisher-shuts-out-the-nodes-other-senders.md): one MQTT publisher on a thin link shuts out the node's other senders
 - [B2523](bugs/B2523-fired-will-fires-again-over-a-later-value.md): a will that fired on a hung disk fires again over a later value
 - [B2533](bugs/B2533-address-taken-for-a-ditto-mark.md): a roster was refused for an address of two lines
-- [B2534](bugs/B2534-later-deputy-signs-a-revoked-key.md): a deputy that was appointed after a revocation signed the revoked key
+- [B2534](bugs/B2534-later-deputy-signs-a-revoked-key.md): a deputy signed a revoked key under a new name
 - [B2540](bugs/B2540-a-sender-kept-a-marker-that-lost-to-an-expired-change.md): a TAK sender kept a marker that had lost to an expired change
-- [B2551](bugs/B2551-replaced-value-leaks-through-a-member-that-catches-up.md): a replaced value reaches a newcomer through a member that is catching up
+- [B2551](bugs/B2551-replaced-value-leaks-through-a-member-that-catches-up.md): a replaced value reached a newcomer through a member that was catching up
 - [B2552](bugs/B2552-rejoin-takes-a-revoked-device-in.md): a node that left and joins again lets a revoked device in
 - [B2553](bugs/B2553-urgent-is-refused-for-another-groups-flood.md): urgent sends are refused for another group's normal flood
 - [B2554](bugs/B2554-keyed-backlog-is-out-of-reach.md): a large keyed backlog is told as out of reach, beside its author
 - [B2560](bugs/B2560-leave-is-unconfirmed-long-after-a-fade.md): long after a harmless fade, a leave takes 5 s and is not confirmed
 - [B2561](bugs/B2561-four-in-a-line-heal-late.md): four devices that heal in a line take more than 10 s
-- [B2562](bugs/B2562-caught-up-beside-a-damaged-store.md): beside a damaged store, a member is told that it has caught up while it lacks values
+- [B2562](bugs/B2562-caught-up-beside-a-damaged-store.md): beside a damaged store, a member was told that it had caught up while it lacked values
 
 ### Ended by receipts, the register or the store
 
