@@ -1,9 +1,13 @@
-# B2259: an author whose store is replaced twice in one run does not replace its lost message
+# B2259: an author whose store was replaced twice in one run did not replace its lost message
 
-**Open.** Found by the store's hunt (74011744).
+**Found by** the store's hunt (74011744).
 
-**How it shows.** A running node sends a keyed message, loses its store, sends another with that key, and loses its store again. When it has fetched both, both stand. docs/kept.md excepts only an author that has been restarted.
+**How it showed.** A running node sent a keyed message, lost its store, sent another with that key, and lost its store again. When it had fetched both, both stood.
 
-**Cause (read).** `Keys.onFetchedOwn` knows a message of this run by the store's writer id, which is drawn anew for each file. After the second loss neither message has it.
+**Cause.** `Keys.onFetchedOwn` knew a message of this run by the store's writer id, which is drawn anew for each file. It also took the fetched message to be the earlier one.
 
-**Test.** `EmptiedAuthorTest.soDoesOneWhoseStoreIsReplacedTwice` is expected to fail. The test before it, with one loss, passes.
+**Fix.** `BegunFeeds` remembers this run's keyed feeds in memory. Whichever of the two is surely the later buries the other.
+
+**Cost.** Up to 16,384 numbers in memory.
+
+**Test.** `EmptiedAuthorTest.soDoesOneWhoseStoreIsReplacedTwice`, and the one after it.

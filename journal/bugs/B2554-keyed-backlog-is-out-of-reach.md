@@ -1,9 +1,13 @@
-# B2554: a large keyed backlog is told as out of reach, beside its author
+# B2554: a large keyed backlog was told as out of reach, beside its author
 
-**Open.** Found by a model tester of the fixes.
+**Found by** a model tester of the fixes.
 
-**How it shows.** While a device is off, an author sends 10,000 messages over 8,000 keys, half of them brief. The device returns and gets all that still stands. It is also told `out_of_reach`, and its `log` goes on saying so. With 6,000 there is only `expired`.
+**How it showed.** While a device was off, an author sent 10,000 messages over 8,000 keys, half of them brief. The device returned and got all that still stood. It was also told `out_of_reach`, and its `log` went on saying so.
 
-**Cause (read, not confirmed).** `Replaced.besides` gives only the highest 2,048 ranges, and `Replaced.onExpired` folds the lower ones together. So some numbers are named neither as replaced nor as expired.
+**Cause.** A reply named only the highest 2,048 ranges that were replaced. And once `Replaced` had folded its lowest expiries together, the replaced numbers between them were named as nothing.
 
-**Test.** `KeyedBacklogTest.howeverLargeTheBacklog` is expected to fail. The test before it, with 2,000 messages, passes.
+**Fix.** `EndedWord` names all that has ended from the lowest number on, and the reply stops in that feed where the word no longer fits. The next ask goes on from there. What has ended within the fold counts as expired.
+
+**Cost.** A device that lacks only a replaced message from within the fold gets a needless `expired`. It must have gone without word of it through a thousand further stretches of expiries.
+
+**Test.** `KeyedBacklogTest.howeverLargeTheBacklog`, and the one after it with 40,000.

@@ -440,7 +440,7 @@ final class AuthorOrder {
         boolean follows =
             follows(held.feed(), held.post())
                 && !gaps.skipsAnEnd(held.feed(), held.post(), freshUntilUs(held));
-        if (!follows && !isNext(author, wait, held.post(), allBeforeUs)) {
+        if (!follows && !maySkipTo(held, wait, allBeforeUs)) {
           stopAt(held, wait, messages > 0);
           return false;
         }
@@ -486,15 +486,29 @@ final class AuthorOrder {
     }
   }
 
+  /**
+   * The author's word shows that it has no earlier one. Those that it does not call replaced or
+   * expired it may have lost, so they are sought from the other holders, and else have a gap first.
+   */
+  private boolean maySkipTo(HeldPost held, Wait wait, long allBeforeUs) {
+    String author = held.feed().author.name();
+    Post post = held.post();
+    if (!isNext(author, wait, post, allBeforeUs)) {
+      return false;
+    }
+    if (wait.listing instanceof Listing listing
+        && listing.showsNoneBetween(toldUpToUs(author), wait.chain.firstUs(post))) {
+      gaps.excuse(held.feed(), post, freshUntilUs(held), listing);
+    }
+    return wait.chain.firstUs(post) < allBeforeUs
+        || !gaps.skipsUnexplained(held.feed(), post, freshUntilUs(held));
+  }
+
   /** That message is about to be told without an earlier one. */
   private void skipTo(HeldPost held, Wait wait) {
     String author = held.feed().author.name();
     Post post = held.post();
     boolean isOutOfReach = !hasAuthorsWord(wait, post.timeUs()) && !author.equals(self);
-    if (wait.listing instanceof Listing listing
-        && listing.showsNoneBetween(toldUpToUs(author), wait.chain.firstUs(post))) {
-      gaps.excuse(held.feed(), post, freshUntilUs(held), listing);
-    }
     for (Chain.Start start : wait.chain.takeStartsBefore(post)) {
       if (isOutOfReach
           && start.post().timeUs() > releasedUs(author)

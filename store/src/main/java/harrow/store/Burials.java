@@ -70,7 +70,7 @@ final class Burials {
     unsearched.clear();
   }
 
-  private void removeIfBuried(@Nullable HeldPost held) {
+  void removeIfBuried(@Nullable HeldPost held) {
     if (held != null && posts.keys.isBuried(held.feed(), held.post())) {
       posts.removeReplaced(held);
       posts.keys.onGone(held.feed(), held.post());

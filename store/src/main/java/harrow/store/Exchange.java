@@ -172,8 +172,8 @@ final class Exchange {
    */
   long advance(boolean failing, boolean fetching) {
     fingerprints = null;
-    partners.forEach(partner -> partner.pull.expire());
-    partners.forEach(partner -> partner.filePull.expire());
+    partners.forEach(partner -> partner.pull.advance());
+    partners.forEach(partner -> partner.filePull.advance());
     long nextUs = NEVER;
     for (Partner partner : partners) {
       nextUs = Math.min(nextUs, partner.answer());

@@ -39,7 +39,7 @@ record Expiries(Posts posts, Feed feed) {
   /** Those numbers, and all others for which no reader will ever need a gap. */
   Spans settledWith(Spans read) {
     Spans numbers =
-        feed.replaced.canBeAny() ? feed.replaced.allBesides(read, posts.rows) : new Spans();
+        feed.replaced.canBeAny() ? feed.replaced.besides(read, posts.rows) : new Spans();
     numbers.addAll(read);
     numbers.addAll(feed.repeats);
     return numbers;

@@ -186,7 +186,7 @@ final class Feed {
 
   /**
    * The bound on the ranges of those that have expired, which has room for all that a reply says.
-   * Overflow forgets the lowest, which {@link ExpiryWord} can work out unless they had keys.
+   * Overflow forgets the lowest, which {@link EndedWord} can work out.
    */
   int maxRanges() {
     return had.ranges() + 3 * Spans.MAX_SPANS;

@@ -55,6 +55,9 @@ final class FeedIntake {
 
   private long position;
 
+  /** Up to this number the reply has answered for its latest feed, if that takes windows. */
+  private long answeredSeq;
+
   FeedIntake(Kept kept, Slack slack) {
     this.kept = kept;
     this.slack = slack;
@@ -63,6 +66,21 @@ final class FeedIntake {
   /** That of the feed which the reply has come to. */
   long position() {
     return position;
+  }
+
+  long answeredSeq() {
+    return answeredSeq;
+  }
+
+  Effect onPageEnd(Query.Follow query, Reader in) {
+    long seq = in.upTo(Spans.MAX_SEQ - 1);
+    answeredSeq = Math.max(answeredSeq, seq);
+    return isAsked(query, seq) ? Effect.PROGRESS : Effect.NONE;
+  }
+
+  private boolean isAsked(Query.Follow query, long seq) {
+    return query.held().stream()
+        .noneMatch(held -> held.feed().equals(current) && held.unwanted().contains(seq));
   }
 
   void onRecipients(Reader in) {
@@ -110,6 +128,7 @@ final class FeedIntake {
   private void moveTo(Query.Follow query, Feed feed) {
     require(query.range().contains(feed.position()), "not asked for");
     position = feed.position();
+    answeredSeq = 0;
   }
 
   Effect onFeed(Query.Follow query, Reader in) {
@@ -225,10 +244,7 @@ final class FeedIntake {
               .toList();
       posts.proofs.add(feed, run.getFirst().post.seq(), new Proof(digests, ofLast.signature()));
     }
-    boolean wasAsked =
-        query.held().stream()
-            .noneMatch(held -> held.feed().equals(feed.id) && held.unwanted().contains(post.seq()));
-    Effect effect = wasAsked ? Effect.PROGRESS : Effect.NONE;
+    Effect effect = isAsked(query, post.seq()) ? Effect.PROGRESS : Effect.NONE;
     long longestUs = 0;
     for (Unproved each : run) {
       boolean isGone = feed.gone.contains(each.post.seq());
@@ -242,6 +258,7 @@ final class FeedIntake {
                 : refuse(feed);
       }
     }
+    answeredSeq = Holding.needsWindows(feed) ? post.seq() : 0;
     endRun();
     return effect;
   }

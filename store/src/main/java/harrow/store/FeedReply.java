@@ -46,7 +46,16 @@ final class FeedReply {
   /** Those that were asked for, and are held only for this node's own readers. */
   private Spans overdue = new Spans();
 
-  FeedReply(Reply reply, Posts posts, String asker, Map<Digest, Spans> comingLive) {
+  /** Up to here the asker may yet deliver others than those. It is said before any message. */
+  private RecentlyLive.@Nullable Place awaited;
+
+  FeedReply(
+      Reply reply,
+      Posts posts,
+      String asker,
+      Map<Digest, Spans> comingLive,
+      RecentlyLive.@Nullable Place awaited) {
+    this.awaited = awaited;
     this.comingLive = comingLive;
     this.reply = reply;
     this.posts = posts;
@@ -88,13 +97,14 @@ final class FeedReply {
     }
     boolean lacksAddendum = !addenda.contains(feed.extent.addendum.fingerprint());
     long expiredSeq = entitled ? posts.feeds.lastGone(feed) : 0;
-    Spans replaced = entitled ? replacedFor(feed, theirs) : new Spans();
+    EndedWord word = entitled ? EndedWord.of(feed, posts.rows, theirs) : EndedWord.NONE;
+    lacking.remove(word.lastSeq() + 1, Spans.MAX_SEQ);
     if (theirs == null) {
       introduce(feed);
     } else if (entitled
         && !lacksAddendum
         && lacking.isEmpty()
-        && replaced.isEmpty()
+        && word.replaced().isEmpty()
         && expiredSeq <= theirs.expiredSeq()
         && !theirs.dormant()) {
       return true;
@@ -108,13 +118,12 @@ final class FeedReply {
     state.number(expiredSeq).number(feed.idleUs(nowUs) / SECOND);
     feed.extent.tell(state, nowUs, lacksAddendum);
     if (feed.replaced.canBeAny()) {
-      replaced.write(state);
+      word.replaced().write(state);
     }
     reply.part(state);
-    if (entitled && !feed.gone.isEmpty()) {
-      new ExpiryWord(feed, posts.rows).partsFor(theirs, lacking).forEach(this::tellGone);
+    if (!word.expired().isEmpty()) {
+      tellGone(word.expired());
     }
-
     feed.mayFollowLost |= feed.beganAlone && theirs == null && posts.mayLackOwn();
     if (feed.mayFollowLost && !lacking.isEmpty()) {
       reply.part(new Writer(8).u8(Reply.CAVEATS).flag(true));
@@ -123,6 +132,10 @@ final class FeedReply {
       reply.part(new Writer(1).u8(Reply.UNSETTLED));
     }
 
+    if (awaited instanceof RecentlyLive.Place place && !lacking.isEmpty() && !feed.isFile()) {
+      reply.part(new Writer(16).u8(Reply.AWAIT).number(place.view()).number(place.seq()));
+      awaited = null;
+    }
     for (long from = lacking.nextPresent(0); from <= lacking.last(); ) {
       long to = lacking.firstAbsent(from);
       if (reply.isFull()) {
@@ -131,17 +144,12 @@ final class FeedReply {
       give(feed, from, to);
       from = lacking.nextPresent(to);
     }
-    return lacking.isEmpty() || !reply.isFull();
-  }
-
-  /** A holder that was switched off may still have some of them. */
-  private Spans replacedFor(Feed feed, @Nullable Holding theirs) {
-    if (!feed.replaced.canBeAny()) {
-      return new Spans();
+    boolean hasGivenAll = lacking.isEmpty() || !reply.isFull();
+    if (hasGivenAll && word.lastSeq() < Spans.MAX_SEQ) {
+      reply.part(new Writer(8).u8(Reply.PAGE_END).number(word.lastSeq()));
+      return false;
     }
-    return theirs != null && theirs.dormant()
-        ? feed.replaced.withHad(theirs.unwanted(), posts.rows)
-        : feed.replaced.besides(theirs == null ? new Spans() : theirs.unwanted(), posts.rows);
+    return hasGivenAll;
   }
 
   private void give(Feed feed, long from, long to) {

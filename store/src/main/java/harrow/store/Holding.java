@@ -10,8 +10,9 @@ import harrow.store.kept.Spans;
  *
  * @param unwanted the numbers that it has had, and any that it leaves to its other asks
  * @param dormant whether it wants to hear of the feed even if it lacks nothing
+ * @param fingerprint that of the whole feed, if more windows may follow
  */
-record Holding(Digest feed, Spans unwanted, long expiredSeq, boolean dormant) {
+record Holding(Digest feed, Spans unwanted, long expiredSeq, boolean dormant, long fingerprint) {
   /** Two more ranges leave out what lies before and after a window. */
   private static final int WINDOW_RANGES = Spans.MAX_SPANS - 2;
 
@@ -31,7 +32,8 @@ record Holding(Digest feed, Spans unwanted, long expiredSeq, boolean dormant) {
         feed.id,
         unwanted,
         feed.expiredSeq,
-        feed.isDormant(nowUs) || feed.mayBeStale || feed.awaitsWord());
+        feed.isDormant(nowUs) || feed.mayBeStale || feed.awaitsWord(),
+        needsWindows(feed) ? feed.fingerprint(true) : 0);
   }
 
   /** Where the next window begins, or 0 if this is the last. */
@@ -41,13 +43,22 @@ record Holding(Digest feed, Spans unwanted, long expiredSeq, boolean dormant) {
         : 0;
   }
 
+  /** Whether a neighbour that holds those feeds would have nothing for any later window. */
+  boolean needsNoMoreOf(Feeds feeds) {
+    return !(feeds.find(feed) instanceof Feed held)
+        || (!dormant && !held.replaced.areInDoubt() && held.fingerprint(true) == fingerprint);
+  }
+
   void write(Writer out) {
     feed.write(out);
     unwanted.write(out);
-    out.number(expiredSeq).flag(dormant);
+    out.number(expiredSeq).flag(dormant).flag(fingerprint != 0);
+    if (fingerprint != 0) {
+      out.id(fingerprint);
+    }
   }
 
   static Holding read(Reader in) {
-    return new Holding(Digest.read(in), Spans.read(in), in.upTo(Spans.MAX_SEQ), in.flag());
+    return new Holding(Digest.read(in), Spans.read(in), in.upTo(Spans.MAX_SEQ), in.flag(), in.flag() ? in.id() : 0);
   }
 }

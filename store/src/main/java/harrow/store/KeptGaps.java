@@ -94,7 +94,7 @@ final class KeptGaps {
         continue;
       }
       var _ = posts.onExpired(each, fates.expired());
-      long endSeq = each.equals(feed) ? post.seq() - 1 : endBefore(each, post, freshUntilUs);
+      long endSeq = each.equals(feed) ? post.seq() - 1 : endBefore(each, feed, post, freshUntilUs);
       if (each.replaced.canBeAny() && !each.gaps.raised.containsKey(DAMAGED)) {
         long firstSeq = Math.max(each.gaps.passedSeq + 1, fates.firstSeq());
         posts.onReplaced(each, lacking(each, firstSeq, Math.min(endSeq, fates.lastSeq())));
@@ -103,28 +103,46 @@ final class KeptGaps {
   }
 
   /**
-   * Whether that message skips the end of another feed, of which there is no word. It may although
-   * it follows the last that its author held, since that one's disk may have lost later ones.
+   * Whether that message skips one of which there is no word. It may although it follows one that
+   * has been told, since that may be of another feed, or its author's disk may have lost later ones.
    */
   boolean skipsAnEnd(Feed feed, Post post, long freshUntilUs) {
     for (Feed other : posts.feeds.of(feed.author.name())) {
-      long endSeq = other.equals(feed) ? 0 : endBefore(other, post, freshUntilUs);
-      if (endSeq > other.gaps.passedSeq) {
-        Spans end = lacking(other, Math.max(other.had.last(), other.gaps.passedSeq) + 1, endSeq);
-        end.removeAll(other.gone);
-        if (!end.isEmpty()) {
-          return true;
-        }
+      long endSeq = endBefore(other, feed, post, freshUntilUs);
+      if (endSeq > other.gaps.passedSeq && lacksWordUpTo(other, endSeq)) {
+        return true;
       }
     }
     return false;
+  }
+
+  /** Whether telling that message now would raise a gap for lack of word of an earlier one. */
+  boolean skipsUnexplained(Feed feed, Post post, long freshUntilUs) {
+    if (post.lineage() instanceof Lineage lineage
+        && lineage.previous() instanceof Lineage.Ref ref
+        && posts.feeds.find(ref.of(feed.author.name())) == null) {
+      return true;
+    }
+    for (Feed each : posts.feeds.of(feed.author.name())) {
+      long endSeq = each.equals(feed) ? post.seq() - 1 : endBefore(each, feed, post, freshUntilUs);
+      if (lacksWordUpTo(each, Math.max(endSeq, each.gaps.passedSeq))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean lacksWordUpTo(Feed feed, long endSeq) {
+    Spans numbers = lacking(feed, feed.gaps.judgedSeq + 1, endSeq);
+    numbers.removeAll(feed.gone);
+    return !numbers.isEmpty();
   }
 
   /** That message is about to be told, whether or not it has waited. */
   void beforeTelling(Feed feed, Post post, long freshUntilUs) {
     String author = feed.author.name();
     for (Feed other : posts.feeds.of(author)) {
-      if (!other.equals(feed) && pass(other, endBefore(other, post, freshUntilUs))) {
+      if (pass(other, endBefore(other, feed, post, freshUntilUs))) {
         judge(other, false);
       }
     }
@@ -142,12 +160,14 @@ final class KeptGaps {
   }
 
   /**
-   * The last number of a feed whose end is lacking, and surely older than that message, or else 0.
-   * Either their ages show that, or the message names it.
+   * The last number of a feed that is surely older than that message, if it is lacking, or else 0.
+   * Their numbers show that, or their ages, or the message names it.
    */
-  private long endBefore(Feed feed, Post next, long freshUntilUs) {
+  private long endBefore(Feed feed, Feed nextsFeed, Post next, long freshUntilUs) {
     long endSeq = 0;
-    if (feed.extent.lastSentUs < sentFromUs(next, freshUntilUs)) {
+    if (feed.equals(nextsFeed)) {
+      endSeq = next.seq() - 1;
+    } else if (feed.extent.lastSentUs < sentFromUs(next, freshUntilUs)) {
       endSeq = feed.extent.lastSeq;
     } else if (next.lineage() instanceof Lineage lineage
         && lineage.previous() instanceof Lineage.Ref ref
@@ -159,7 +179,7 @@ final class KeptGaps {
 
   /** What was damaged here has had its gap, and may have been told. */
   private static boolean lacksUpTo(Feed feed, long endSeq) {
-    return endSeq > feed.had.last() && !feed.gaps.raised.containsKey(DAMAGED);
+    return endSeq > 0 && !feed.had.contains(endSeq) && !feed.gaps.raised.containsKey(DAMAGED);
   }
 
   private long sentFromUs(Post post, long freshUntilUs) {
@@ -207,10 +227,6 @@ final class KeptGaps {
       return;
     }
     mourn(feed);
-    if (!hasAll && feed.replaced.canBeAny()) {
-      // What a present author no longer has was mostly replaced, which its word has yet to say.
-      return;
-    }
     FeedGaps gaps = feed.gaps;
     boolean isVoid = posts.feeds.isVoid(feed);
     if (hasAll || !feed.mayHideExpiries()) {

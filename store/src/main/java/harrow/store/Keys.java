@@ -43,9 +43,11 @@ final class Keys {
 
   private final Records records;
   private final Feeds feeds;
+  private final BegunFeeds begun;
   private boolean hasNews;
 
-  Keys(Records records, Feeds feeds) {
+  Keys(Records records, Feeds feeds, BegunFeeds begun) {
+    this.begun = begun;
     this.records = records;
     this.feeds = feeds;
   }
@@ -189,8 +191,8 @@ final class Keys {
 
   /**
    * This node has fetched a message of its own, which lasts until then. What it has sent in this
-   * very run is later than anything that its disk had lost, and it says so by a tombstone. Of what
-   * it had sent before, it says that it is a rival, since the lost one's holders may never get
+   * very run is later than anything that it had sent before, and it says so by a tombstone. Of two
+   * from earlier runs, it says that they are rivals, since the lost one's holders may never get
    * that: it may have expired, or be for other devices.
    */
   void onFetchedOwn(Feed feed, Post lost, long untilUs) {
@@ -211,10 +213,14 @@ final class Keys {
         isReplaced |=
             held.row().dueUs() < untilUs
                 || !its.header.recipients().equals(feed.header.recipients());
-      } else if (isOfThisRun(its) && (!isOfThisRun(feed) || held.post().timeUs() > lost.timeUs())) {
+      } else if (isSurelyLater(its, held.post(), feed, lost)) {
         isReplaced = true;
       } else if (!replaces(feed, lost, its, held.post()) && !isBuried(its, held.post())) {
-        rival = refOf(its, held.post());
+        if (isSurelyLater(feed, lost, its, held.post())) {
+          bury(its, held.post(), refOf(feed, lost), held.row().dueUs());
+        } else {
+          rival = refOf(its, held.post());
+        }
       }
     }
     if (isBuried(feed, lost)) {
@@ -227,8 +233,12 @@ final class Keys {
     }
   }
 
+  private boolean isSurelyLater(Feed feed, Post post, Feed itsFeed, Post other) {
+    return isOfThisRun(feed) && (!isOfThisRun(itsFeed) || post.timeUs() > other.timeUs());
+  }
+
   private boolean isOfThisRun(Feed feed) {
-    return feed.isOfThisRun(records.shelf);
+    return begun.contains(feed.header) || feed.isOfThisRun(records.shelf);
   }
 
   static boolean covers(List<Ref> names, Ref other) {

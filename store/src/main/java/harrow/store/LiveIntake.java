@@ -111,7 +111,7 @@ public final class LiveIntake {
 
   /** Some live messages were not stored. */
   public void onMissed(RecentlyLive.Place last) {
-    recent.reach(last);
+    recent.onMissed(last);
     kept.reach.onMissed();
   }
 

@@ -158,8 +158,8 @@ final class Outsiders {
                     false,
                     () -> fingerprints(partner)));
       } else {
-        partner.pull.expire();
-        partner.filePull.expire();
+        partner.pull.advance();
+        partner.filePull.advance();
         // It has nobody to pass a gain on to.
         var _ = partner.pull.takeGain();
         var _ = partner.filePull.takeGain();

@@ -312,6 +312,7 @@ public final class PostWriter {
     if (!posts.feeds.add(feed, list, 1)) {
       throw new Refusal(tooManyFeeds());
     }
+    context.begun().add(feed.header);
     feed.beganAlone = !feed.isFile() && footing.get() == Footing.HAS_MET_NOBODY;
     return new Open(feed, list, posts.records.nowUs());
   }

@@ -69,7 +69,7 @@ final class Posts {
     feeds =
         new Feeds(records, new Entitlement(records, belonging, reach.outsiders), context.limits());
     arrivals = new Arrivals(records.shelf);
-    keys = new Keys(records, feeds);
+    keys = new Keys(records, feeds, context.begun());
     proofs = new Proofs(records.shelf);
     parity = new Parity(records);
     tokens = new Tokens(this, recollection, context.limits());
@@ -275,6 +275,8 @@ final class Posts {
         burials.onEnded(its, other.post(), stands ? Keys.namesOf(feed, post) : List.of());
       } else if (Keys.replaces(its, other.post(), feed, post)) {
         stands = false;
+      } else if (isOwn(feed)) {
+        burials.removeIfBuried(other);
       }
     }
     return stands;

@@ -10,12 +10,14 @@ import harrow.protocol.bulk.Piece;
 import harrow.protocol.wire.MalformedException;
 import harrow.protocol.wire.Reader;
 import harrow.protocol.wire.Writer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -65,6 +67,11 @@ final class Pull {
 
   private final List<Credential> authors = new ArrayList<>();
   private Reassembly reply = new Reassembly();
+
+  /** The parts that have come, and wait until this node has delivered that place (H4). */
+  private final Queue<byte[]> parts = new ArrayDeque<>();
+
+  private RecentlyLive.Place awaited = RecentlyLive.Place.NONE;
   private final Slack slack = new Slack();
   private FeedIntake intake;
   private long serial;
@@ -174,8 +181,15 @@ final class Pull {
         .anyMatch(query -> !(query instanceof Query.Compare) && query.range().to() > range.from());
   }
 
-  /** Gives up an ask whose reply has stood still. */
-  void expire() {
+  /** Takes what has waited for a delivery, and gives up an ask whose reply has stood still. */
+  void advance() {
+    if (!parts.isEmpty()) {
+      try {
+        takeParts();
+      } catch (MalformedException _) {
+        // The ask has failed, and will be made again.
+      }
+    }
     if (isAsking() && records.nowUs() >= dueUs) {
       fail();
     }
@@ -251,7 +265,10 @@ final class Pull {
     if (Feeds.covers(range)) {
       boolean isFirst = asked.values().stream().noneMatch(Query.Follow.class::isInstance);
       Feeds feeds = kept.posts().feeds;
-      Range first = feeds.firstToAsk(range);
+      Range first =
+          windows.containsKey(range.from())
+              ? new Range(range.from(), range.from() + 1)
+              : feeds.firstToAsk(range);
       long fromSeq = windows.getOrDefault(range.from(), 1L);
       return feeds.queryFor(first, fromSeq, isFirst, kept.live().recent.last())
               instanceof Query listing
@@ -276,8 +293,18 @@ final class Pull {
     }
     dueUs = records.nowUs() + patienceUs;
     slack.onPiece(records.nowUs() - records.waitedUs());
+    parts.addAll(reply.add(piece));
+    takeParts();
+  }
+
+  private void takeParts() {
     try {
-      reply.add(piece).forEach(part -> onPart(new Reader(part)));
+      while (!parts.isEmpty()) {
+        if (!kept.live().recent.hasReached(awaited)) {
+          return;
+        }
+        onPart(new Reader(parts.remove()));
+      }
     } catch (MalformedException e) {
       fail();
       throw e;
@@ -311,6 +338,8 @@ final class Pull {
       case Reply.CAVEATS -> intake.onCaveats(in);
       case Reply.PROOF -> note(intake.onProof(asFollow(query), in));
       case Reply.GONE -> note(intake.onGone(in));
+      case Reply.AWAIT -> awaited = new RecentlyLive.Place(in.number(), in.number());
+      case Reply.PAGE_END -> note(intake.onPageEnd(asFollow(query), in));
       case Reply.SLACK -> slack.read(in);
       case Reply.UNSETTLED -> wasUnsettled = true;
       case Reply.STATE -> state = in.number();
@@ -367,6 +396,7 @@ final class Pull {
     progressed = true;
     resumeAt = 0;
     if (query instanceof Query.Follow follow
+        && differing != Reply.LAST_WINDOW
         && follow.held().size() == 1
         && follow.held().getFirst().nextSeq() > 0) {
       windows.put(query.range().from(), follow.held().getFirst().nextSeq());
@@ -387,6 +417,11 @@ final class Pull {
         && asked.firstEntry().getValue().range().contains(resumeAt)) {
       turns.add(resumeAt);
     }
+    if (Feeds.MESSAGES.contains(resumeAt)
+        && resumeAt == intake.position()
+        && intake.answeredSeq() > 0) {
+      windows.merge(resumeAt, intake.answeredSeq() + 1, Math::max);
+    }
     for (Query query : asked.values()) {
       Range range = query.range();
       if (resumeAt < range.to()) {
@@ -398,6 +433,8 @@ final class Pull {
     authors.clear();
     intake = new FeedIntake(kept, slack);
     reply = new Reassembly();
+    parts.clear();
+    awaited = RecentlyLive.Place.NONE;
     resumeAt = 0;
   }
 

@@ -6,13 +6,15 @@ import harrow.store.kept.Spans;
 import java.util.HashMap;
 import java.util.LinkedList;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The kept messages that this node has delivered in its present view. A neighbour that has yet to
- * deliver one must not be given it early, or its clients would have it twice (H4).
+ * deliver one must not take it early, or its clients would have it twice (H4). So it is not given
+ * those that are remembered here, and is asked to wait if there may be others.
  */
 public final class RecentlyLive {
-  /** More than a view lets any member fall behind. Overflow forgets the oldest. */
+  /** Overflow forgets the oldest, as {@link Caches} may sooner. */
   private static final int MAX_MESSAGES = 16 << 10;
 
   /** A place in a view's order. The view is any number that all its members derive from its id. */
@@ -31,6 +33,14 @@ public final class RecentlyLive {
 
   private Place last = Place.NONE;
 
+  /** The latest earlier view in which a kept message was delivered. */
+  private long endedView;
+
+  /** How many deliveries this view has had, and the last place at which one was not noted. */
+  private long noted;
+
+  private long missedSeq;
+
   /** That of the last kept message in this view. */
   Place last() {
     return last;
@@ -39,6 +49,9 @@ public final class RecentlyLive {
   void reach(Place place) {
     if (place.view != last.view) {
       deliveries.clear();
+      noted = 0;
+      missedSeq = 0;
+      endedView = last.equals(Place.NONE) ? endedView : last.view;
       last = place;
     }
     last = place.seq > last.seq ? place : last;
@@ -47,15 +60,43 @@ public final class RecentlyLive {
   void add(Place place, Digest feed, long seq) {
     reach(place);
     deliveries.add(new Delivery(place.seq, feed, seq));
+    noted++;
     if (deliveries.size() > MAX_MESSAGES) {
       deliveries.remove();
     }
   }
 
+  /** Messages up to that place have been delivered, and may come to the disk by the exchange. */
+  void onMissed(Place place) {
+    reach(place);
+    missedSeq = Math.max(missedSeq, place.seq);
+  }
+
+  /** Whether nothing up to that place is still to be delivered here. */
+  boolean hasReached(Place place) {
+    return place.equals(Place.NONE)
+        || place.view == endedView
+        || (place.view == last.view && place.seq <= last.seq);
+  }
+
+  /** The place that a member must reach for {@link #after} to be whole, unless it has done so. */
+  @Nullable Place awaitedBy(Place theirs) {
+    long forgottenSeq =
+        noted == deliveries.size()
+            ? 0
+            : deliveries.isEmpty() ? last.seq : deliveries.getFirst().place;
+    long seq = Math.max(missedSeq, forgottenSeq);
+    return seq > reachedBy(theirs) ? new Place(last.view, seq) : null;
+  }
+
+  private long reachedBy(Place theirs) {
+    return theirs.view == last.view ? theirs.seq : 0;
+  }
+
   /** By feed, the messages that are still to be delivered to a member that has come so far. */
   Map<Digest, Spans> after(Place theirs) {
     Map<Digest, Spans> ahead = new HashMap<>();
-    long reached = theirs.view == last.view ? theirs.seq : 0;
+    long reached = reachedBy(theirs);
     deliveries.reversed().stream()
         .takeWhile(each -> each.place > reached)
         .forEach(each -> ahead.computeIfAbsent(each.feed, _ -> new Spans()).add(each.seq));

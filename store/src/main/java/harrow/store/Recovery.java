@@ -49,8 +49,14 @@ final class Recovery {
   /** It is null while a message may yet go out live that the disk has lost. */
   @Nullable Listing answer(Listing.Question question) {
     Posts posts = kept.posts();
-    return kept.live().hasLostInFlight()
-        ? null
-        : Listing.of(posts, posts.records.self().name(), question, hasCaughtUp);
+    if (kept.live().hasLostInFlight()) {
+      return null;
+    }
+    Listing listing;
+    do {
+      // One that has just been found damaged would pass for replaced.
+      listing = Listing.of(posts, posts.records.self().name(), question, hasCaughtUp);
+    } while (posts.removeDamaged());
+    return listing;
   }
 }

@@ -26,7 +26,10 @@ final class Replaced {
     return feed.header.kind() == FeedHeader.Kind.KEYED;
   }
 
-  /** Overflow, here and in {@link #add}, can only cause a needless gap. */
+  /**
+   * Overflow counts the lowest that were replaced as expired. That, and overflow in {@link #add},
+   * can only cause a needless gap.
+   */
   void onExpired(long seq) {
     if (canBeAny()) {
       expired.add(seq);
@@ -42,26 +45,25 @@ final class Replaced {
     expired.add(1, feed.gone.isEmpty() ? 0 : feed.gone.nextPresent(0));
   }
 
-  /** As many as fit a reply, apart from those. */
+  /** Those that were replaced and are not held, apart from some. */
   Spans besides(Spans unwanted, PostStorage rows) {
-    return allBesides(unwanted, rows).highest(Spans.MAX_SPANS);
-  }
-
-  Spans allBesides(Spans unwanted, PostStorage rows) {
-    Spans found = feed.had.copy();
-    found.addAll(excused);
+    if (!canBeAny()) {
+      return new Spans();
+    }
+    Spans found = excused.copy();
+    found.removeAll(feed.had);
+    found.addAll(unexpired());
     found.removeAll(unwanted);
-    found.removeAll(expired);
     if (!found.isEmpty()) {
       found.removeAll(rows.numbersIn(feed.key()));
     }
     return found;
   }
 
-  /** Those of {@link #besides}, and as far as there is room, those which the asker has had. */
-  Spans withHad(Spans unwanted, PostStorage rows) {
-    Spans found = besides(unwanted, rows);
-    found.addAll(besides(new Spans(), rows).highest(Spans.MAX_SPANS - found.ranges()));
+  /** Those that this node has had, and that were replaced unless they are held. */
+  Spans unexpired() {
+    Spans found = feed.had.copy();
+    found.removeAll(expired);
     return found;
   }
 
@@ -78,7 +80,7 @@ final class Replaced {
     long before = excused.size();
     excused.addAll(numbers);
     boolean isNews = excused.size() > before;
-    excused = excused.highest(feed.had.ranges() + Spans.MAX_SPANS);
+    excused = excused.highest(feed.maxRanges());
     return isNews;
   }
 

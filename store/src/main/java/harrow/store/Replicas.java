@@ -79,6 +79,7 @@ public final class Replicas {
       Consumer<Runnable> afterCommit,
       LongSupplier serials,
       AskTurns turns,
+      BegunFeeds begun,
       LongSupplier waitedUs) {
     Identity identity() {
       return device.get();
@@ -95,6 +96,7 @@ public final class Replicas {
           afterCommit,
           serials,
           turns,
+          begun,
           waitedUs);
     }
   }
@@ -138,6 +140,7 @@ public final class Replicas {
             unsaid::add,
             () -> ++lastSerial,
             new AskTurns(this::asksOpen),
+            new BegunFeeds(),
             () -> waitedUs);
     pager = new FeedPager(limits.feedsInMemory(), touched::add);
   }

@@ -22,8 +22,11 @@ final class Reply {
 
   /**
    * Ends a query's answer, with a bit for each part of a compared range that is worth asking for.
+   * After a window of a feed, it has {@link #LAST_WINDOW} if no further one is.
    */
   static final int DONE = 2;
+
+  static final int LAST_WINDOW = 1;
 
   /**
    * A list of recipients comes before the first header that needs it, and a header before its feed.
@@ -57,6 +60,12 @@ final class Reply {
 
   /** A {@link #RECORD} that the asker may take only beneath what has replaced it (X16). */
   static final int REPLACED = 13;
+
+  /** What follows is to be taken once the asker has delivered that place of its view. */
+  static final int AWAIT = 14;
+
+  /** The current feed has been answered up to that number, and the next ask goes on from there. */
+  static final int PAGE_END = 15;
 
   /** Gives a device outside the view the number of the state that follows ({@link Vouching}). */
   static final int STATE = 20;
@@ -131,7 +140,9 @@ final class Reply {
         case Query.Compare compare -> {
           return compare(compare);
         }
-        case Query.Follow follow -> follow(follow);
+        case Query.Follow follow -> {
+          return follow(follow);
+        }
         case Query.Fetch(Range range, List<Item> held) ->
             records.shelf.scan(
                 range, item -> held.stream().noneMatch(theirs -> theirs.covers(item)), this::add);
@@ -181,7 +192,7 @@ final class Reply {
     return true;
   }
 
-  private void follow(Query.Follow query) {
+  private int follow(Query.Follow query) {
     boolean isNumbered = isForOutsider && Feeds.MESSAGES.contains(query.range().from());
     if (isNumbered && feeds == null) {
       part(new Writer(8).u8(STATE).number(kept.outsiders.stateToGive()));
@@ -193,16 +204,21 @@ final class Reply {
         && kept.outsiders.vouching.isSettled()) {
       part(new Writer(1).u8(VOUCHED));
     }
+    return query.held().size() == 1 && query.held().getFirst().needsNoMoreOf(kept.posts().feeds)
+        ? LAST_WINDOW
+        : 0;
   }
 
   private FeedReply feeds(Query.Follow query) {
     if (feeds == null) {
+      RecentlyLive recent = isForOutsider ? new RecentlyLive() : kept.live().recent;
       feeds =
           new FeedReply(
               this,
               kept.posts(),
               asker,
-              isForOutsider ? Map.of() : kept.live().recent.after(query.reached()));
+              recent.after(query.reached()),
+              recent.awaitedBy(query.reached()));
     }
     return feeds;
   }

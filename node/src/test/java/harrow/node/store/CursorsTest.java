@@ -4,9 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.node.store.Camp.Node;
 import harrow.store.kept.Cursor;
-import java.sql.Connection;
-import java.sql.DriverManager;
-import java.sql.Statement;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -56,15 +53,6 @@ class CursorsTest extends KeptCamp {
     assertThat(words(after(bo, skippedIt))).containsExactly(orders.get(1));
     assertThat(words(after(bo, hadIt))).isEmpty();
     assertThat(told(bo)).containsExactlyInAnyOrderElementsOf(orders);
-  }
-
-  private void damage(Node node, String sql) throws Exception {
-    node.kill();
-    try (Connection file = DriverManager.getConnection("jdbc:sqlite:" + node.file());
-        Statement statement = file.createStatement()) {
-      statement.execute(sql);
-    }
-    restart(node);
   }
 
   private void restart(Node node) {

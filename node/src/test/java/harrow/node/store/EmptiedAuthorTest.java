@@ -15,7 +15,6 @@ import harrow.store.kept.Lineage;
 import harrow.store.kept.LivePost;
 import harrow.store.kept.MessageId;
 import harrow.store.kept.Post;
-import harrow.testing.OpenBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
@@ -178,10 +177,20 @@ class EmptiedAuthorTest extends KeptCamp {
   }
 
   @Test
-  @OpenBug(id = "B2259", failsWith = "(?s)once its author has met both.*\"go\"")
   void soDoesOneWhoseStoreIsReplacedTwice() throws IOException {
     sendAroundAReplacementOfTheStore();
     replaceStore("lost again");
+
+    assertOnlyTheLaterStands();
+  }
+
+  @Test
+  void andOneThatFetchesTheEarlierFirst() throws IOException {
+    sendAroundAReplacementOfTheStore();
+    replaceStore("lost again");
+    camp.link(ana, bo);
+    skip(10);
+    assertThat(held(ana)).containsExactly("go");
 
     assertOnlyTheLaterStands();
   }

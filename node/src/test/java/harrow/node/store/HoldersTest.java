@@ -65,7 +65,12 @@ class HoldersTest extends KeptCamp {
       });
     }
     camp.link(bo, cy);
-    camp.settle();
+    camp.runFor(3 * SECOND);
+    assertThat(held(cy)).isEmpty();
+
+    // It had been given, so cy has it before it could ask again.
+    cy.tell(replica -> replica.kept().live().onMissed(new RecentlyLive.Place(7, 9999)));
+    camp.runFor(camp.stepUs);
     assertThat(held(cy)).containsExactly("first");
   }
 

@@ -20,8 +20,13 @@ import harrow.store.kept.Cursor;
 import harrow.store.kept.LivePost;
 import harrow.store.kept.MessageId;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -186,6 +191,19 @@ abstract class KeptCamp {
     device.kill();
     var revoked = Map.of(device.identity.name(), device.identity.credential().generation());
     List.of(informed).forEach(node -> node.replicas.transact(() -> node.replicas.revoke(revoked)));
+  }
+
+  /** It is restarted, after that has been done to its file. */
+  void damage(Node node, String sql) throws SQLException {
+    node.kill();
+    try (Connection file = DriverManager.getConnection("jdbc:sqlite:" + node.file());
+        Statement statement = file.createStatement()) {
+      statement.execute(sql);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    node.start();
+    meet(List.of(ana, bo, cy), List.of());
   }
 
   /** It starts again on an empty disk, with its clock so far off. */

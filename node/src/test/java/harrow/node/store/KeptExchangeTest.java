@@ -5,6 +5,7 @@ import static harrow.protocol.station.Agenda.SECOND;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harrow.crypto.Credential;
 import harrow.node.store.Camp.Node;
 import harrow.protocol.api.Payload;
 import harrow.protocol.api.Priority;
@@ -21,6 +22,7 @@ import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Kept messages reach those who belonged, once and in order, and nobody else. */
@@ -114,6 +116,49 @@ class KeptExchangeTest extends KeptCamp {
     camp.nextView();
     camp.settle();
     assertThat(unread(cy)).containsExactly("advance");
+  }
+
+  @Test
+  void norThroughAMemberWhoseDiskHadMissedItsLiveCopy() {
+    LivePost order = send(ana, "advance");
+    var place = place(1);
+    ana.tell(replica -> replica.kept().live().onLive(ana.identity.credential(), order, place, 0));
+    bo.tell(replica -> replica.kept().live().onMissed(place));
+    camp.link(ana, bo);
+    camp.settle();
+    assertThat(held(bo)).containsExactly("advance");
+
+    camp.link(bo, cy);
+    camp.runFor(3 * SECOND);
+    assertThat(held(cy)).as("before cy has delivered it").isEmpty();
+
+    cy.tell(replica -> replica.kept().live().onMissed(place));
+    camp.runFor(SECOND / 2);
+    assertThat(held(cy)).containsExactly("advance");
+  }
+
+  @Test
+  void norThroughOneThatHasForgottenItsDelivery() {
+    LivePost order = send(ana, "advance");
+    Credential author = ana.identity.credential();
+    bo.tell(replica -> replica.kept().live().onLive(author, order, place(1), 0));
+    LivePost next = send(ana, "halt");
+    bo.tell(replica ->
+        IntStream.range(2, 20_000)
+            .forEach(seq -> replica.kept().live().onLive(author, next, place(seq), 0)));
+
+    camp.link(bo, cy);
+    camp.runFor(3 * SECOND);
+    assertThat(held(cy)).as("before cy has delivered it").isEmpty();
+
+    cy.tell(replica -> replica.kept().live().onMissed(place(1)));
+    cy.tell(Replica::onView);
+    camp.runFor(SECOND / 2);
+    assertThat(held(cy)).as("once its view has ended").contains("advance");
+  }
+
+  private static RecentlyLive.Place place(long seq) {
+    return new RecentlyLive.Place(7, seq);
   }
 
   @Test

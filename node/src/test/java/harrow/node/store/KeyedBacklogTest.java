@@ -3,7 +3,6 @@ package harrow.node.store;
 import static harrow.protocol.station.Agenda.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harrow.testing.OpenBug;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -15,9 +14,13 @@ class KeyedBacklogTest extends KeptCamp {
   }
 
   @Test
-  @OpenBug(id = "B2554", failsWith = "(?s)what cy lacks.*out_of_reach")
   void howeverLargeTheBacklog() {
     assertOnlyExpiryIsLackingOf(10_000);
+  }
+
+  @Test
+  void evenIfItsAuthorNoLongerKnowsWhichOfTheFirstHaveExpired() {
+    assertOnlyExpiryIsLackingOf(40_000);
   }
 
   private void assertOnlyExpiryIsLackingOf(int count) {

@@ -31,6 +31,26 @@ class ManyHolesTest extends KeptCamp {
     assertThat(camp.takeTraffic()).isLessThan(1000);
   }
 
+  @Test
+  void aFeedThatAgreesIsNotComparedWindowByWindow() {
+    ana.tell(replica -> {
+      for (int i = 0; i < 20_000; i++) {
+        send(ana, replica, "x", i % 2 == 0 ? 2 : HOUR_S, "");
+      }
+    });
+    skip(10);
+    camp.link(ana, bo);
+    camp.runFor(60 * SECOND);
+    assertThat(held(bo)).hasSize(10_000);
+    camp.takeTraffic();
+
+    send(ana, "another feed", HOUR_S, "key");
+    camp.settle();
+
+    assertThat(held(bo)).hasSize(10_001);
+    assertThat(camp.takeTraffic()).as("one window, and not five").isLessThan(10_000);
+  }
+
   /**
    * The files are from {@link #everyOtherReachesBo} at 7f75c2a6. Bo has signed for the first ten,
    * and lacks four of them. The rest have expired.

@@ -1,0 +1,13 @@
+# B2602: a feed with many holes was walked at every comparison
+
+**Found by** the store's hunt (`--small` 74020263 and 74020293), and traced by a model.
+
+**How it showed.** After a burst of 9,000, some of them brief, messages were still lacking when the hunt ended. None was lost: the exchange was advancing by five numbers a round trip.
+
+**Cause.** A feed with more holes than an ask holds is asked for in windows. Each reply began the walk anew over the holes that it had just made. And any later difference, in any feed, walked all of them again.
+
+**Fix.** The next ask goes on after the last message that came. A window bears its feed's fingerprint, and the walk ends as soon as the holder's is the same.
+
+**Cost.** One byte for each feed in an ask, and nine for one with windows.
+
+**Test.** `ManyHolesTest.aFeedThatAgreesIsNotComparedWindowByWindow`.
