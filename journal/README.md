@@ -285,7 +285,6 @@ The reports of the large runs are in [results/](results).
 - [B2198](bugs/B2198-expired-line-is-called-owed.md): an expired line was still said to be owed
 - [B2257](bugs/B2257-state-from-before-a-first-join-hides-a-gap.md): a device whose state is from before its first join misses a gap
 - [B2258](bugs/B2258-unheard-leave-beats-a-later-join.md): an unheard leave beats a later join after two lost disks
-- [B2259](bugs/B2259-store-replaced-twice-keeps-a-replaced-message.md): an author whose store is replaced twice in one run does not replace its lost message
 - [B2281](bugs/B2281-send-overtakes-a-fired-will.md): a send overtakes the will that its client has fired
 - [B2287](bugs/B2287-puback-for-nobody.md): a PUBACK for a reading that is kept for nobody
 - [B2335](bugs/B2335-long-news-stalls-a-thin-site.md): a deputy's end took 25 s to shut a device out of a thin site (mended in part)
@@ -297,21 +296,18 @@ The reports of the large runs are in [results/](results).
 - [B2402](bugs/B2402-stalled-peer-lets-a-revoked-device-in.md): a peer that stalls for a moment lets a revoked device in (narrowed)
 - [B2430](bugs/B2430-refusal-reorders-publications.md): a refusal reorders an MQTT client's publications
 - [B2435](bugs/B2435-retained-values-end-the-bridge.md): retained values end the bridge of a small machine
-- [B2437](bugs/B2437-will-goes-over-a-later-connection.md): a will that is not retained can go over its client's later connection
 - [B2471](bugs/B2471-newcomer-carries-one-side-ahead.md): a newcomer with a fast clock carries one side of a split ahead
 - [B2472](bugs/B2472-two-slow-disks-side-by-side.md): two slow disks that are neighbours are not both gone around
 - [B2500](bugs/B2500-backlog-makes-a-key-late-when-a-head-goes.md): a backlog makes a key late when an overloaded site's head is revoked or stopped
 - [B2501](bugs/B2501-late-key-after-a-roots-pause-under-overload.md): after a root's pause under overload, one key takes up to 18 s
 - [B2502](bugs/B2502-burst-at-one-root-stalls-calm-groups.md): one burst in many groups with one root stalls calm groups
 - [B2520](bugs/B2520-one-publisher-shuts-out-the-nodes-other-senders.md): one MQTT publisher on a thin link shuts out the node's other senders
-- [B2523](bugs/B2523-fired-will-fires-again-over-a-later-value.md): a will that fired on a hung disk fires again over a later value
 - [B2533](bugs/B2533-address-taken-for-a-ditto-mark.md): a roster was refused for an address of two lines
 - [B2534](bugs/B2534-later-deputy-signs-a-revoked-key.md): a deputy signed a revoked key under a new name
 - [B2540](bugs/B2540-a-sender-kept-a-marker-that-lost-to-an-expired-change.md): a TAK sender kept a marker that had lost to an expired change
 - [B2551](bugs/B2551-replaced-value-leaks-through-a-member-that-catches-up.md): a replaced value reached a newcomer through a member that was catching up
 - [B2552](bugs/B2552-rejoin-takes-a-revoked-device-in.md): a node that left and joins again lets a revoked device in
 - [B2553](bugs/B2553-urgent-is-refused-for-another-groups-flood.md): urgent sends are refused for another group's normal flood
-- [B2554](bugs/B2554-keyed-backlog-is-out-of-reach.md): a large keyed backlog is told as out of reach, beside its author
 - [B2560](bugs/B2560-leave-is-unconfirmed-long-after-a-fade.md): long after a harmless fade, a leave takes 5 s and is not confirmed
 - [B2561](bugs/B2561-four-in-a-line-heal-late.md): four devices that heal in a line take more than 10 s
 - [B2562](bugs/B2562-caught-up-beside-a-damaged-store.md): beside a damaged store, a member was told that it had caught up while it lacked values
@@ -1025,11 +1021,18 @@ Their pages were written while they were open.
 - [B2469](bugs/B2469-clock-set-before-a-split.md): a clock that was set before a split made the earlier put win
 - [B2470](bugs/B2470-slow-disk-holds-up-the-exchange.md): one member's slow disk held up the exchange between two sound ones
 - [B2220](bugs/B2220-writes-behind-a-refused-one-never-start.md): writes behind a refused one never start
+- [B2259](bugs/B2259-store-replaced-twice-keeps-a-replaced-message.md): an author whose store is replaced twice in one run does not replace its lost message
+- [B2437](bugs/B2437-will-goes-over-a-later-connection.md): a will that is not retained can go over its client's later connection
 - [B2521](bugs/B2521-hung-disk-stops-plain-publications.md): a hung disk stops a bridge's plain publications
 - [B2522](bugs/B2522-puback-for-nobody-beside-a-visitor.md): a PUBACK for a reading kept for nobody, beside a visitor
+- [B2523](bugs/B2523-fired-will-fires-again-over-a-later-value.md): a will that fired on a hung disk fires again over a later value
 - [B2530](bugs/B2530-outdated-pass-replaces-a-saved-one.md): an outdated pass replaced the saved one, and shut a kept device out
 - [B2531](bugs/B2531-restored-authority-calls-a-key-revoked.md): a restored authority said that a device was once revoked
 - [B2532](bugs/B2532-one-store-counted-twice.md): one store under two names stopped the node
 - [B2541](bugs/B2541-one-persons-withdrawal-stopped-anothers-lines.md): on a shared phone, one person's withdrawal stopped another's lines
 - [B2550](bugs/B2550-repeated-put-goes-out-as-junk.md): a repeated put goes out as a junk message
+- [B2554](bugs/B2554-keyed-backlog-is-out-of-reach.md): a large keyed backlog is told as out of reach, beside its author
 - [B2570](bugs/B2570-least-share-slows-a-merge.md): the register's least share slows a merge over thin uplinks
+- [B2600](bugs/B2600-damaged-author-skips-without-a-gap.md): a message that its author had lost was skipped without a gap
+- [B2601](bugs/B2601-fetched-ahead-of-its-live-copy.md): a message came by the exchange, and then live
+- [B2602](bugs/B2602-every-window-at-every-comparison.md): a feed with many holes was walked at every comparison

@@ -1,9 +1,20 @@
-# B2437: a will that is not retained can go over its client's later connection
+# B2437: a will went over its client's later connection
 
-**Open.** Found by the model tester of the clients.
+**Found by** the model tester of the clients.
 
-**How it shows.** A truck moves to a node whose uplink is full. Its first message there is heard at its former node, in the same view. Its old connection then ends, and its will is the last word.
+**How it showed.** A truck moved to a node whose uplink was full. Its first message there was heard at its former node, in the same view. Its old connection then ended, and its will was the last word.
 
-**Cause.** A claim has no live copy. It travels only by the exchange, which live messages overtake, so `Claims.fire` finds no later claim. The exchange's least share of a link has narrowed the window. A claim that went live, in its client's order, would close it.
+**Cause.** A claim travelled only by the exchange, which live messages overtake, and which a disk that hangs does not hear.
 
-**Test.** `LaterClaimTest.andAsSoonAsItsLaterConnectionHasBeenHeard` is expected to fail. It stands in for the full uplink by holding the exchange's pieces back for a second. The test before it, in which they come first, passes.
+**Fix.** A client's next message of each priority names the claims that it has made since the last (`NewClaims`, `Claimed`). Each node takes the names off before it delivers the message, and gives them to `ReadyWills`, which needs no disk. If that message is not stable, the next names them again.
+
+| option | why not |
+| --- | --- |
+| Send the claim as a message of its own | Clients would see an event that no program expects, or a hole in `seq`. Each connection would cost the group a message. |
+| Catch up before firing | A will would wait for the fullest link and the slowest disk. |
+
+**Cost.** Ten bytes and the name, once for each claim and priority.
+
+**Left.** A later connection that has sent nothing is known only by the exchange, and so is one whose message had no room for the name. In the first case nobody has heard a word that the will could follow.
+
+**Test.** `LaterClaimTest.andAsSoonAsItsLaterConnectionHasBeenHeard` and the two after it, and `HungDiskTest.butNotOnceALaterConnectionHasBeenHeard`.

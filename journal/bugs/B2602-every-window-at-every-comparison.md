@@ -4,10 +4,10 @@
 
 **How it showed.** After a burst of 9,000, some of them brief, messages were still lacking when the hunt ended. None was lost: the exchange was advancing by five numbers a round trip.
 
-**Cause.** A feed with more holes than an ask holds is asked for in windows. Each reply began the walk anew over the holes that it had just made. And any later difference, in any feed, walked all of them again.
+**Cause.** A feed with more holes than an ask holds is asked for in windows. Each reply began the walk anew over the holes that it had just made. And any later difference, in any feed, walked all of them again. A follower walked a long stretch that it had skipped in the same way, by its author's listings, and rested for a second after each.
 
-**Fix.** The next ask goes on after the last message that came. A window bears its feed's fingerprint, and the walk ends as soon as the holder's is the same.
+**Fix.** The next ask goes on after the last message that came. A window bears its feed's fingerprint, and the walk ends as soon as the holder's is the same. A listing that has cleared a stretch is followed by the next question at once.
 
 **Cost.** One byte for each feed in an ask, and nine for one with windows.
 
-**Test.** `ManyHolesTest.aFeedThatAgreesIsNotComparedWindowByWindow`.
+**Test.** `ManyHolesTest.aFeedThatAgreesIsNotComparedWindowByWindow`, and the one after it.

@@ -480,8 +480,10 @@ final class AuthorOrder {
                 ? hasProgressed || toldUpToUs(author) >= listing.upToUs()
                 : wait.chain.firstUs(held.post()) > listing.upToUs());
     if (needsListing) {
+      // One that has cleared a stretch has made progress too, though it let nothing through.
+      boolean hasCleared = wait.listing != null && toldUpToUs(author) > wait.listing.afterUs();
       wait.listing = null;
-      wait.askUs = records.nowUs() + (hasProgressed ? 0 : FIRST_GAP_US);
+      wait.askUs = records.nowUs() + (hasProgressed || hasCleared ? 0 : FIRST_GAP_US);
       wait.gapUs = FIRST_GAP_US;
     }
   }

@@ -176,10 +176,31 @@ public final class Claims {
    */
   public void presumeEnded(long id) {
     if (note(id) instanceof Note note && note.will instanceof Will will && note.firedUs == 0) {
+      Will presumed = new Will(will.draft().asPresumed(), will.priority());
+      long firedUs = putUs(note, will.draft());
       save(
           id,
-          new Note(note.name, note.stamp, new Will(will.draft().asPresumed(), will.priority()), 0));
+          firedUs != 0
+              ? new Note(note.name, note.stamp, will, firedUs)
+              : new Note(note.name, note.stamp, presumed, putUs(note, presumed.draft())));
     }
+  }
+
+  /**
+   * When that was put under the note's claim, or 0. The members keep a will that went out unsaved,
+   * if only beneath what has replaced it (X12), and have given it back by now.
+   */
+  private long putUs(Note note, Draft draft) {
+    if (draft.key().isEmpty()) {
+      return 0;
+    }
+    return records.values.of(draft.key()).values().stream()
+        .filter(value -> records.hasOwnKey(value.author()) && value.record().isOf(draft))
+        .map(value -> value.record().content())
+        .filter(it -> it.claimant().equals(note.name) && it.claimedUs() == note.stamp.timeUs())
+        .mapToLong(Content::timeUs)
+        .findFirst()
+        .orElse(0);
   }
 
   /**
@@ -192,6 +213,7 @@ public final class Claims {
     if (!(note(id) instanceof Note note)
         || !(note.will instanceof Will will)
         || isSuperseded(note)
+        || records.wills.hasHeardLaterClaim(id)
         || records.shelf.hasEnded(id)) {
       return Optional.empty();
     }

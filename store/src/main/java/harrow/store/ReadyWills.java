@@ -23,6 +23,9 @@ public final class ReadyWills {
 
     boolean isSuperseded;
 
+    /** The latest claim of its name that a live message has named. No disk has that word. */
+    long heardUs;
+
     /** The highest time of its claim and of its key's values. */
     long afterUs;
 
@@ -36,7 +39,7 @@ public final class ReadyWills {
     }
 
     boolean isVoid() {
-      return isSuperseded || (firedUs != 0 && afterUs > firedUs);
+      return isSuperseded || heardUs > claimedUs || (firedUs != 0 && afterUs > firedUs);
     }
   }
 
@@ -49,7 +52,10 @@ public final class ReadyWills {
       long id, String name, long claimedUs, Will will, long valueUs, LongFunction<Payload> signer) {
     Ready ready = new Ready(name, claimedUs, will, signer);
     ready.afterUs = Math.max(claimedUs, valueUs);
-    ready.firedUs = firedUs(id);
+    if (byId.get(id) instanceof Ready earlier) {
+      ready.firedUs = earlier.firedUs;
+      ready.heardUs = earlier.heardUs;
+    }
     remove(id);
     byId.put(id, ready);
     byName.computeIfAbsent(name, _ -> new HashSet<>(2)).add(ready);
@@ -81,6 +87,22 @@ public final class ReadyWills {
         ready.afterUs = Math.max(ready.afterUs, content.timeUs());
       }
     }
+  }
+
+  /** Takes a live message's word that the name was claimed at that time. */
+  public synchronized void onClaim(String name, long claimedUs) {
+    for (Ready ready : byName.getOrDefault(name, Set.of())) {
+      ready.heardUs = Math.max(ready.heardUs, claimedUs);
+    }
+  }
+
+  synchronized boolean hasHeardLaterClaim(long id) {
+    return byId.get(id) instanceof Ready ready && ready.heardUs > ready.claimedUs;
+  }
+
+  /** A thief may have given such word. That of others comes by the exchange too. */
+  synchronized void onRevocation() {
+    byId.values().forEach(ready -> ready.heardUs = 0);
   }
 
   /** Whether a later claim is known, or a value that beats the will as it was fired. */

@@ -317,6 +317,7 @@ public final class Replica {
 
   void onRevocation() {
     kept.onHoldersLost();
+    records.wills.onRevocation();
     mayHoldRevoked = true;
   }
 

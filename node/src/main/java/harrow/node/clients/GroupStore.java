@@ -283,6 +283,7 @@ final class GroupStore {
   }
 
   Event.Outcome onOutcome(Event.Outcome outcome) {
+    wills.newClaims.onOutcome(outcome);
     Result result = outcome.result();
     if (live.isEmpty() || !live.remove(outcome.token()) || result instanceof Result.Stable) {
       return kept.sends.onOutcome(outcome);

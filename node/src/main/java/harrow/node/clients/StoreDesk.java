@@ -16,6 +16,7 @@ import harrow.protocol.api.Send;
 import harrow.protocol.api.Status;
 import harrow.protocol.wire.MalformedException;
 import harrow.store.Authors;
+import harrow.store.Claimed;
 import harrow.store.LiveRecord;
 import harrow.store.RecordKind;
 import harrow.store.kept.Cursor;
@@ -114,6 +115,11 @@ final class StoreDesk implements Bulk.Listener {
     return groups.get(group) instanceof GroupStore at && at.delays(session, send);
   }
 
+  /** Returns the send as it is to go out. */
+  Send nameClaims(String group, Send send) {
+    return groups.get(group) instanceof GroupStore at ? at.wills.newClaims.name(send) : send;
+  }
+
   /** Returns the outcome as its client is to hear it, whichever part of the node decided it. */
   Event.Outcome onOutcome(Event.Outcome outcome) {
     return groups.get(outcome.group()) instanceof GroupStore at ? at.onOutcome(outcome) : outcome;
@@ -124,7 +130,8 @@ final class StoreDesk implements Bulk.Listener {
     nowUs = Math.max(nowUs, bulk.nowUs());
     String group = event.group();
     if (event instanceof Event.Message message) {
-      return message.payload().stored() ? onLive(message) : message;
+      Event.Message inner = Claimed.isIn(message.payload()) ? takeClaims(message) : message;
+      return inner.payload().stored() ? onLive(inner) : inner;
     }
     noteTenure(event);
     GroupStore at = groups.get(group);
@@ -151,6 +158,19 @@ final class StoreDesk implements Bulk.Listener {
           tenure.open = null;
       case Event.Left _ -> tenures.remove(event.group());
       default -> {}
+    }
+  }
+
+  /** Returns the message without them. One that is malformed stays as it is, and fails later. */
+  private Event.Message takeClaims(Event.Message message) {
+    try {
+      Claimed claimed = Claimed.of(message.payload());
+      if (groups.get(message.group()) instanceof GroupStore at) {
+        claimed.names().forEach(at.wills::onClaimed);
+      }
+      return message.withPayload(claimed.payload());
+    } catch (MalformedException _) {
+      return message;
     }
   }
 

@@ -362,7 +362,7 @@ public final class Switchboard {
   void dispatch(long nowUs, Session session, String group, Send send) {
     if (!(seats.get(group) instanceof Seat seat) || !seat.holds(session)) {
       sends.refuse(group, send, "left the group first");
-    } else if (seat.send(nowUs, send)) {
+    } else if (seat.send(nowUs, store == null ? send : store.nameClaims(group, send))) {
       tendSoon();
     }
   }

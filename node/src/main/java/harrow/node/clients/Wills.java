@@ -8,6 +8,7 @@ import harrow.node.clients.Ending.Release;
 import harrow.protocol.api.Priority;
 import harrow.protocol.api.Result;
 import harrow.protocol.api.Send;
+import harrow.store.Claimed;
 import harrow.store.Claims;
 import harrow.store.LiveRecord;
 import harrow.store.ReadyWills;
@@ -53,6 +54,8 @@ final class Wills implements Outlet {
 
   /** The memory that a claim takes besides its will. */
   private static final int CLAIM_BYTES = 256;
+
+  final NewClaims newClaims = new NewClaims();
 
   private final StoreDesk desk;
   private final String group;
@@ -147,6 +150,9 @@ final class Wills implements Outlet {
                 .filter(each -> each.stamp != null)
                 .forEach(earlier -> end(earlier, false));
             claim.stamp = answer.value();
+            if (ofName.contains(claim)) {
+              newClaims.add(claim);
+            }
           }
           done.accept(answer);
         });
@@ -201,6 +207,10 @@ final class Wills implements Outlet {
     ready.onRecord(record.record().content());
   }
 
+  void onClaimed(Claimed.Name claimed) {
+    ready.onClaim(claimed.name(), claimed.claimedUs());
+  }
+
   /** Fires the wills of the clients that are gone. */
   void endClaimsOf(Predicate<Session> gone) {
     if (owners.removeIf(gone)) {
@@ -238,6 +248,7 @@ final class Wills implements Outlet {
   private void end(Claim claim, boolean fire) {
     if (byName.get(claim.name) instanceof List<Claim> ofName && ofName.remove(claim)) {
       byName.remove(claim.name, List.of());
+      newClaims.remove(claim);
       wills -= claim.will != null ? 1 : 0;
       attempt(new Ending(claim.id, claim.bytes, fire && claim.will != null, claim.restoring()));
     }

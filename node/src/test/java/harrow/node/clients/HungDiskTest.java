@@ -14,6 +14,7 @@ import harrow.node.store.MachineTime;
 import harrow.node.store.SqliteStorage;
 import harrow.protocol.api.Payload;
 import harrow.protocol.api.Priority;
+import harrow.store.Claimed;
 import harrow.store.Draft;
 import harrow.store.Had;
 import harrow.store.Limits;
@@ -281,6 +282,22 @@ class HungDiskTest {
                 .filter(Payload::stored)
                 .map(payload -> LiveRecord.of(payload).record().stamp())
                 .toList());
+  }
+
+  @Test
+  void butNotOnceALaterConnectionHasBeenHeard() {
+    Client witness = claimAndHang("");
+    Client elsewhere = pair.join(pair.bo);
+    elsewhere.awaitMembers(2);
+    var later = new Claimed(List.of(new Claimed.Name("pump", Long.MAX_VALUE)), text("here"));
+    elsewhere.ask(new Request.Send(GROUP, "1", later.toPayload())).await(Notice.Outcome.class);
+    ana.leave();
+    pair.runFor(9 * SECOND);
+
+    assertThat(witness.all(Notice.Message.class))
+        .map(each -> new String(each.message().payload().bytes(), UTF_8))
+        .doesNotContain("dead")
+        .contains("here");
   }
 
   @Test

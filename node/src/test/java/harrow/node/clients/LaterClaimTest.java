@@ -13,7 +13,6 @@ import harrow.protocol.api.Priority;
 import harrow.store.Draft;
 import harrow.store.Replicas;
 import harrow.store.Will;
-import harrow.testing.OpenBug;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
@@ -25,6 +24,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.platform.commons.support.ReflectionSupport;
 
 /** X9: a truck whose will has no key moves from bo's node to ana's, within one view. */
@@ -36,6 +37,7 @@ class LaterClaimTest {
   private final List<Runnable> waitingPieces = new ArrayList<>();
   private boolean isUplinkFull;
   private Client earlier;
+  private Client later;
   private Client listener;
 
   @BeforeEach
@@ -44,29 +46,56 @@ class LaterClaimTest {
     bosDisk = useStore(net.bo, "bo");
     listener = net.join(net.bo);
     earlier = net.join(net.bo);
-    Client later = net.join(net.ana);
+    later = net.join(net.ana);
     later.awaitMembers(2);
     claim(earlier);
     net.runFor(8 * SECOND);
 
     isUplinkFull = true;
     claim(later);
-    later.ask(new Request.Send(GROUP, "1", text("here"))).await(Notice.Outcome.class);
+  }
+
+  private void speak(Priority priority) {
+    later.ask(new Request.Send(GROUP, "1", text("here"), 30_000, 0, priority, ""));
     listener.await(Notice.Message.class);
   }
 
   @Test
   void itsEarlierWillIsVoidOnceTheStoresHaveExchanged() {
+    speak(Priority.NORMAL);
     drainUplink();
     net.runFor(8 * SECOND);
 
     assertNoWillFollows();
   }
 
-  @Test
-  @OpenBug(id = "B2437", failsWith = "(?s)the truck's words.*\"here\", \"dead\"")
-  void andAsSoonAsItsLaterConnectionHasBeenHeard() {
+  @ParameterizedTest
+  @EnumSource
+  void andAsSoonAsItsLaterConnectionHasBeenHeard(Priority priority) {
+    speak(priority);
+
     assertNoWillFollows();
+  }
+
+  @Test
+  void evenIfItsFirstSendWasRefused() {
+    later.ask(new Request.Send(GROUP, "0", text("lost"), 0, 3)).await(Notice.Outcome.class);
+    speak(Priority.NORMAL);
+
+    assertNoWillFollows();
+  }
+
+  @Test
+  void itsOwnWillStillFires() {
+    speak(Priority.NORMAL);
+    later.leave();
+    net.runFor(8 * SECOND);
+
+    assertThat(listener.all(Notice.Message.class))
+        .map(notice -> notice.message().payload())
+        .allMatch(payload -> payload.text() && !payload.stored())
+        .map(payload -> new String(payload.bytes(), UTF_8))
+        .containsExactly("here", "dead");
   }
 
   private void assertNoWillFollows() {

@@ -12,7 +12,6 @@ import harrow.store.LiveRecord;
 import harrow.store.RecordKind;
 import harrow.store.Stamp;
 import harrow.store.Will;
-import harrow.testing.OpenBug;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -90,7 +89,6 @@ class ClaimsTest {
   }
 
   @Test
-  @OpenBug(id = "B2523", failsWith = "after the second firing")
   void aWillThatFiredUnsavedIsNotSentAgainOverItsSuccessor() {
     Claims.Firing unsaved = first.with(replica -> replica.claims().ready().fire(ID)).orElseThrow();
     second.tell(replica -> replica.onLive(LiveRecord.of(unsaved.payload())));

@@ -51,6 +51,31 @@ class ManyHolesTest extends KeptCamp {
     assertThat(camp.takeTraffic()).as("one window, and not five").isLessThan(10_000);
   }
 
+  @Test
+  void aFollowerGoesOnSoonAfterTheAuthorOfManyLostOnesHasReturned() {
+    List<LivePost> burst =
+        ana.with(replica ->
+            IntStream.range(0, 6000)
+                .mapToObj(i -> send(ana, replica, "x", i % 10 == 0 ? 2 : HOUR_S, ""))
+                .toList());
+    bo.tell(replica ->
+        burst.stream()
+            .filter(live -> live.post().body().keepS() == HOUR_S)
+            .forEach(live -> deliver(ana, live, replica)));
+    skip(10);
+    for (int reads = 0; reads < 25; reads++) {
+      var _ = told(bo);
+      camp.runFor(SECOND);
+    }
+    assertThat(told(bo)).filteredOn("x"::equals).hasSize(5400);
+
+    camp.link(ana, bo);
+    deliver(ana, send(ana, "next"), bo);
+    camp.runFor(12 * SECOND);
+
+    assertThat(told(bo).getLast()).isEqualTo("next");
+  }
+
   /**
    * The files are from {@link #everyOtherReachesBo} at 7f75c2a6. Bo has signed for the first ten,
    * and lacks four of them. The rest have expired.
