@@ -49,7 +49,10 @@ public record Claimed(List<Name> names, Payload payload) {
     }
     Payload payload =
         new Payload(
-            in.raw(in.remaining()), (bits & TEXT) != 0, (bits & STORED) != 0, (bits & PRESUMED) != 0);
+            in.raw(in.remaining()),
+            (bits & TEXT) != 0,
+            (bits & STORED) != 0,
+            (bits & PRESUMED) != 0);
     require(payload.bytes().length <= payload.maxBytes(), "too long");
     return new Claimed(names, payload);
   }

@@ -59,6 +59,11 @@ record Holding(Digest feed, Spans unwanted, long expiredSeq, boolean dormant, lo
   }
 
   static Holding read(Reader in) {
-    return new Holding(Digest.read(in), Spans.read(in), in.upTo(Spans.MAX_SEQ), in.flag(), in.flag() ? in.id() : 0);
+    return new Holding(
+        Digest.read(in),
+        Spans.read(in),
+        in.upTo(Spans.MAX_SEQ),
+        in.flag(),
+        in.flag() ? in.id() : 0);
   }
 }

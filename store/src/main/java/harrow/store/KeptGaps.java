@@ -104,7 +104,8 @@ final class KeptGaps {
 
   /**
    * Whether that message skips one of which there is no word. It may although it follows one that
-   * has been told, since that may be of another feed, or its author's disk may have lost later ones.
+   * has been told, since that may be of another feed, or its author's disk may have lost later
+   * ones.
    */
   boolean skipsAnEnd(Feed feed, Post post, long freshUntilUs) {
     for (Feed other : posts.feeds.of(feed.author.name())) {

@@ -16,7 +16,8 @@ class HuntTest {
   static LongStream seeds() {
     return LongStream.concat(
         LongStream.rangeClosed(1, 16),
-        LongStream.of(31, 209, 366, 442, 738, 747, 1139, 1866, 3137, 3763, 10545, 22000946, 22002501));
+        LongStream.of(
+            31, 209, 366, 442, 738, 747, 1139, 1866, 3137, 3763, 10545, 22000946, 22002501));
   }
 
   @ParameterizedTest(name = "seed {0}")

@@ -69,7 +69,7 @@ class ManyHolesTest extends KeptCamp {
     }
     assertThat(told(bo)).filteredOn("x"::equals).hasSize(5400);
 
-    camp.link(ana, bo);
+    camp.link(ana, bo, cy);
     deliver(ana, send(ana, "next"), bo);
     camp.runFor(12 * SECOND);
 
