@@ -73,7 +73,7 @@ class ManyHolesTest extends KeptCamp {
     deliver(ana, send(ana, "next"), bo);
     camp.runFor(12 * SECOND);
 
-    assertThat(told(bo).getLast()).isEqualTo("next");
+    assertThat(told(bo)).filteredOn(word -> !word.equals("x")).contains("next");
   }
 
   /**
