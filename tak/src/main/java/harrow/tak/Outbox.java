@@ -55,6 +55,9 @@ final class Outbox {
      */
     CompletableFuture<?> save(Pending item, Duration left, Iterable<Pending> lane);
 
+    /** Whether a later change stands in the place of that one, which the node has answered. */
+    boolean isReplaced(Pending item);
+
     /** That is the last change that its sender has made of its marker, and it waits no longer. */
     void onEnded(Pending item);
   }
@@ -303,7 +306,8 @@ final class Outbox {
     for (boolean isAtSaved = false; !isAtSaved; ) {
       Pending item = lane.items.getFirst();
       isAtSaved = item.equals(saved);
-      close(item, item.hasWarned ? "has now been shared." : "");
+      String words = saver.isReplaced(item) ? "was replaced by a later change." : "has now been shared.";
+      close(item, item.hasWarned ? words : "");
       lastOfEach.put(item.source, item);
       if (!(isAtSaved && stays)) {
         remove(lane, item);

@@ -9,8 +9,10 @@ import harrow.client.Value;
 import harrow.tak.Cot.Kind;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -37,6 +39,7 @@ final class SharedMap implements Outbox.Saver {
   private final Positions positions;
   private final Mirror mirror;
   private final Shares queued = new Shares();
+  private final Set<String> unstoredRisks = new LinkedHashSet<>();
   private final Group group;
   private final Duration keep;
   private final LongSupplier nowMs;
@@ -78,6 +81,7 @@ final class SharedMap implements Outbox.Saver {
   /** It is called about once a second. */
   void tick() {
     outbox.tick();
+    putUnstoredRisks();
     positions.tick();
     picture.tick();
     chat.tick();
@@ -121,12 +125,30 @@ final class SharedMap implements Outbox.Saver {
             .compareTo(risk)
         < 0) {
       // If the node goes away, both fail and both are tried again.
-      var _ =
-          group.put(
-              new Group.Change(
-                  Mirror.RISK_PREFIX + event.uid(), "", Kind.MARKER, risk, item.date, true));
+      var _ = putRisk(event.uid(), item.date);
     }
     return saved;
+  }
+
+  private CompletableFuture<?> putRisk(String uid, Put.Date date) {
+    return group.put(
+        new Group.Change(Mirror.RISK_PREFIX + uid, "", Kind.MARKER, picture.riskOf(uid), date, true));
+  }
+
+  /** Tells the store of the changes that have lost, for a server that is restarted. */
+  private void putUnstoredRisks() {
+    List<String> uids = List.copyOf(unstoredRisks);
+    unstoredRisks.clear();
+    for (String uid : uids) {
+      if (picture.riskOf(uid).isPositive()) {
+        var _ =
+            putRisk(uid, new Put.Date(nowMs.getAsLong(), Optional.empty()))
+                .exceptionally(_ -> {
+                  unstoredRisks.add(uid);
+                  return null;
+                });
+      }
+    }
   }
 
   /** Without a text it is a clearing. */
@@ -179,6 +201,15 @@ final class SharedMap implements Outbox.Saver {
   }
 
   @Override
+  public boolean isReplaced(Pending item) {
+    return switch (item.event.kind()) {
+      case CHAT -> false;
+      case DELETION -> picture.has(item.event.uid());
+      default -> !picture.shows(item.event);
+    };
+  }
+
+  @Override
   public void onEnded(Pending item) {
     Cot change = item.event;
     if (change.kind() == Kind.CHAT) {
@@ -193,7 +224,11 @@ final class SharedMap implements Outbox.Saver {
             && !picture.shows(change);
     if (outlivesItsLoss) {
       // No other client has had it, but its sender shows it, even once the winner has expired.
+      boolean isNews = picture.riskOf(uid).plus(RISK_SLACK).compareTo(left) < 0;
       picture.noteRisk(uid, left);
+      if (isNews && unstoredRisks.add(uid)) {
+        putUnstoredRisks();
+      }
     }
     if ((outlivesItsLoss && !picture.has(uid))
         || ((!item.isStale || picture.has(uid))

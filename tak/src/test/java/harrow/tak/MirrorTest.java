@@ -54,6 +54,34 @@ class MirrorTest extends PlayedGroup {
   }
 
   @Test
+  void soIsOneThatStaysAwayUntilTheServerHasRestarted() throws Exception {
+    ana.send(OPEN);
+    Value winner = value(3, "", true, 0);
+    told(winner);
+    asked.remove().save(2);
+    asked.remove().fail("the node has gone");
+    pass(1000);
+    Change risk = asked.remove().change;
+
+    killAndStart(
+        winner,
+        new Value(
+            "ops", risk.key(), stamp(4), "hq", true, new Payload.Text(""), Optional.of(risk.left())));
+
+    assertThatItDeletes(ana.news());
+  }
+
+  @Test
+  void aSenderThatWasWarnedIsNotToldThatALosingChangeIsShared() throws Malformed {
+    ana.send(OPEN);
+    pass(11_000);
+    told(3, CLOSED);
+    asked.remove().save(2);
+
+    assertThat(ana.notices).hasSize(2).last().asString().endsWith("replaced by a later change.");
+  }
+
+  @Test
   void soIsOneThatReadOnOnlyAfterTheWinnerHadExpired() throws Malformed {
     ana.send(OPEN);
     told(value(3, CLOSED, false, 3));
