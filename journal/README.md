@@ -296,7 +296,6 @@ The reports of the large runs are in [results/](results).
 - [B2402](bugs/B2402-stalled-peer-lets-a-revoked-device-in.md): a peer that stalls for a moment lets a revoked device in (narrowed)
 - [B2430](bugs/B2430-refusal-reorders-publications.md): a refusal reorders an MQTT client's publications
 - [B2435](bugs/B2435-retained-values-end-the-bridge.md): retained values end the bridge of a small machine
-- [B2471](bugs/B2471-newcomer-carries-one-side-ahead.md): a newcomer with a fast clock carries one side of a split ahead
 - [B2472](bugs/B2472-two-slow-disks-side-by-side.md): two slow disks that are neighbours are not both gone around
 - [B2500](bugs/B2500-backlog-makes-a-key-late-when-a-head-goes.md): a backlog makes a key late when an overloaded site's head is revoked or stopped
 - [B2501](bugs/B2501-late-key-after-a-roots-pause-under-overload.md): after a root's pause under overload, one key takes up to 18 s
@@ -304,7 +303,6 @@ The reports of the large runs are in [results/](results).
 - [B2520](bugs/B2520-one-publisher-shuts-out-the-nodes-other-senders.md): one MQTT publisher on a thin link shuts out the node's other senders
 - [B2533](bugs/B2533-address-taken-for-a-ditto-mark.md): a roster was refused for an address of two lines
 - [B2534](bugs/B2534-later-deputy-signs-a-revoked-key.md): a deputy signed a revoked key under a new name
-- [B2540](bugs/B2540-a-sender-kept-a-marker-that-lost-to-an-expired-change.md): a TAK sender kept a marker that had lost to an expired change
 - [B2551](bugs/B2551-replaced-value-leaks-through-a-member-that-catches-up.md): a replaced value reached a newcomer through a member that was catching up
 - [B2552](bugs/B2552-rejoin-takes-a-revoked-device-in.md): a node that left and joins again lets a revoked device in
 - [B2553](bugs/B2553-urgent-is-refused-for-another-groups-flood.md): urgent sends are refused for another group's normal flood
@@ -1023,12 +1021,14 @@ Their pages were written while they were open.
 - [B2220](bugs/B2220-writes-behind-a-refused-one-never-start.md): writes behind a refused one never start
 - [B2259](bugs/B2259-store-replaced-twice-keeps-a-replaced-message.md): an author whose store is replaced twice in one run does not replace its lost message
 - [B2437](bugs/B2437-will-goes-over-a-later-connection.md): a will that is not retained can go over its client's later connection
+- [B2471](bugs/B2471-newcomer-carries-one-side-ahead.md): a newcomer with a fast clock carries one side of a split ahead
 - [B2521](bugs/B2521-hung-disk-stops-plain-publications.md): a hung disk stops a bridge's plain publications
 - [B2522](bugs/B2522-puback-for-nobody-beside-a-visitor.md): a PUBACK for a reading kept for nobody, beside a visitor
 - [B2523](bugs/B2523-fired-will-fires-again-over-a-later-value.md): a will that fired on a hung disk fires again over a later value
 - [B2530](bugs/B2530-outdated-pass-replaces-a-saved-one.md): an outdated pass replaced the saved one, and shut a kept device out
 - [B2531](bugs/B2531-restored-authority-calls-a-key-revoked.md): a restored authority said that a device was once revoked
 - [B2532](bugs/B2532-one-store-counted-twice.md): one store under two names stopped the node
+- [B2540](bugs/B2540-a-sender-kept-a-marker-that-lost-to-an-expired-change.md): a TAK sender kept a marker that had lost to an expired change
 - [B2541](bugs/B2541-one-persons-withdrawal-stopped-anothers-lines.md): on a shared phone, one person's withdrawal stopped another's lines
 - [B2550](bugs/B2550-repeated-put-goes-out-as-junk.md): a repeated put goes out as a junk message
 - [B2554](bugs/B2554-keyed-backlog-is-out-of-reach.md): a large keyed backlog is told as out of reach, beside its author

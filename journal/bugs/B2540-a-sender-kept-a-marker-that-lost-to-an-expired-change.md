@@ -8,6 +8,8 @@
 
 **Fix.** A change that ends without winning raises that time to its own time left, and its sender is given a deletion if the winner is gone. Other clients may get a deletion that they do not need.
 
-**Left.** That time is not stored, so a sender that stays away until the server has restarted misses the deletion. A sender that was warned is still told "has now been shared" of a change that lost.
+That time is also put under the uid's second key, so that a restarted server knows it. A sender that was warned is told that a later change has replaced its own, and no longer "has now been shared".
 
-**Test.** `MirrorTest.aSenderWhoseChangeLosesToAnExpiredOneIsGivenADeletion`, and the two after it.
+**Cost.** One more clearing in the store, if the losing change would outlast all that is known of its uid.
+
+**Test.** `MirrorTest.aSenderWhoseChangeLosesToAnExpiredOneIsGivenADeletion`, and the four after it.

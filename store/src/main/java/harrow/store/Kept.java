@@ -48,6 +48,7 @@ public final class Kept {
   private boolean owesReview;
 
   private boolean isEverybodyHere;
+  private boolean knowsAll;
 
   Kept(Replicas.Context context, Records records, Exchange exchange) {
     this.context = context;
@@ -188,6 +189,11 @@ public final class Kept {
     }
   }
 
+  /** The register has been complete (G6). A newcomer's may at first lack those who are away. */
+  public void onKnowsAll() {
+    knowsAll = true;
+  }
+
   /** What that device has signed for does not count as on another disk until it signs again. */
   public void onRestarted(String device) {
     posts()
@@ -267,11 +273,11 @@ public final class Kept {
       exchange.fetchAgain();
       return nowUs;
     }
-    if (isEverybodyHere && exchange.isMember()) {
+    if (isEverybodyHere && exchange.isMember() && (knowsAll || !records.clock.hasGoneBack())) {
       // A wall clock may have been set right, and now there is no other side to leap ahead of (X2).
       long wallUs = context.storage().wallUs() - SECOND;
       boolean leaps = wallUs - records.clock.nowUs() > SECOND;
-      records.clock.follow(wallUs);
+      records.clock.advanceTo(wallUs);
       if (leaps) {
         // The exchange has had its turn, and must pass that on at once.
         return nowUs;

@@ -48,7 +48,7 @@ record Offer(
   byte[] encode() {
     Writer out = new Writer(64).number(session).number(gathered.ordinal());
     sources.write(out);
-    out.id(clocks.valuesUs());
+    clocks.writeFirst(out);
     out.list(fingerprints, (each, to) -> to.id(each));
     out.flag(failing).list(detours, (each, to) -> to.text(each)).flag(bypass);
 
@@ -68,7 +68,7 @@ record Offer(
     long session = in.number();
     Gathered gathered = in.oneOf(Gathered.values());
     Echo.Sources sources = Echo.Sources.read(in);
-    long clockUs = in.id();
+    Clocks clocks = Clocks.readFirst(in);
     List<Long> fingerprints = in.list(MAX_KINDS, Reader::id);
     boolean failing = in.flag();
     List<String> detours = in.list(MAX_DETOURS, Contact::readName);
@@ -80,7 +80,7 @@ record Offer(
         session,
         gathered,
         sources,
-        Clocks.read(clockUs, in),
+        clocks.withRest(in),
         fingerprints,
         failing,
         detours,

@@ -316,7 +316,7 @@ final class Partner {
     owesFileComparison = true;
     owesMessageComparison = true;
     long leadUs = records.clock.leadUs();
-    records.clock.follow(offer.clocks().valuesUs());
+    records.clock.meet(offer.clocks().valuesUs(), offer.clocks().isSettled());
     records.postClock().follow(offer.clocks().postsUs());
     records.savedClock.onWallClock(offer.clocks().wallUs());
     sentLeadUs += records.clock.leadUs() - leadUs;

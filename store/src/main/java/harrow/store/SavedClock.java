@@ -69,7 +69,10 @@ final class SavedClock {
       isSaved = true;
     }
     isOnDisk = isSaved || leadUs != 0;
-    clock.follow(provedUs);
+    if (isOnDisk) {
+      clock.follow(provedUs);
+      clock.settle();
+    }
     isLoaded = true;
   }
 

@@ -53,6 +53,7 @@ final class GroupStore {
 
   private long clocksDueUs = NEVER;
   private boolean missedLive;
+  private boolean knowsAll;
 
   /** The highest time of any record that was delivered, since the disk may not have taken it. */
   private long seenUs;
@@ -324,6 +325,11 @@ final class GroupStore {
   long advance(long nowUs) {
     if (membership == 0) {
       desk.open(group);
+    }
+    if (!knowsAll && desk.tenure(group) instanceof Tenure tenure && tenure.knowsWhoBelongs) {
+      knowsAll = true;
+      var _ = kept.followBelonging();
+      desk.jobs.tell(group, replica -> replica.kept().onKnowsAll());
     }
     queue.startAll();
     queue.drainAll();

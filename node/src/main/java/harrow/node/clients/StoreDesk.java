@@ -156,6 +156,12 @@ final class StoreDesk implements Bulk.Listener {
           tenures.computeIfAbsent(view.group(), _ -> new Tenure(nowUs)).install(nowUs, view);
       case Event.Rekeying _ when tenures.get(event.group()) instanceof Tenure tenure ->
           tenure.open = null;
+      case Event.Missing missing when tenures.get(event.group()) instanceof Tenure tenure -> {
+        if (!tenure.knowsWhoBelongs && missing.absence().complete()) {
+          tenure.knowsWhoBelongs = true;
+          wake();
+        }
+      }
       case Event.Left _ -> tenures.remove(event.group());
       default -> {}
     }

@@ -25,6 +25,7 @@ final class Tenure {
 
   void install(long nowUs, Event.View view) {
     open = view;
+    knowsWhoBelongs |= view.absence().complete();
     companyUs = view.members().size() > 1 ? Math.min(companyUs, nowUs) : companyUs;
   }
 }

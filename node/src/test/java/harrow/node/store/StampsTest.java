@@ -8,14 +8,17 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import harrow.node.store.Camp.Node;
+import harrow.protocol.api.Belonging;
 import harrow.store.LiveRecord;
 import harrow.store.Stamp;
 import harrow.testing.OpenBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -45,7 +48,6 @@ class StampsTest {
   }
 
   @Test
-  @OpenBug(id = "B2471", failsWith = "after a newcomer")
   void aNewcomersClockDecidesNothingBetweenSidesThatHaveMet() {
     Node ana = camp.node("ana");
     Node bo = camp.node("bo");
@@ -60,6 +62,42 @@ class StampsTest {
     camp.link(ana, bo);
     camp.settle();
     assertThat(ana.values()).as("after a newcomer").containsEntry("k", "later");
+  }
+
+  @Test
+  void norDoThoseOfNewcomersThatMeetEachOtherFirstAndThenPut() {
+    Node ana = camp.node("ana");
+    Node bo = camp.node("bo");
+    camp.link(ana, bo);
+    ana.put("k", "first");
+    camp.settle();
+    camp.cut(ana, bo);
+    Node cy = camp.node("cy", 3600 * SECOND);
+    Node di = camp.node("di", 7200 * SECOND);
+    camp.link(cy, di);
+    camp.runFor(SECOND);
+    camp.link(ana, cy);
+    camp.settle();
+    di.put("k", "earlier");
+    camp.settle();
+
+    assertThatALaterPutWins(bo, ana);
+  }
+
+  @Test
+  void aNewcomersWallClockCountsOnlyOnceItKnowsThatNobodyIsMissing() {
+    Node ana = camp.node("ana");
+    long firstUs = ana.put("k", "first").record().stamp().timeUs();
+    Node cy = camp.node("cy", 3600 * SECOND);
+    var nobodyMissing = new Belonging(Map.of(), Set.of(), new LinkedHashMap<>());
+    cy.tell(replica -> replica.kept().onBelonging(nobodyMissing));
+    camp.link(ana, cy);
+    camp.settle();
+    assertThat(ana.put("k", "v").record().stamp().timeUs()).isLessThan(firstUs + 60 * SECOND);
+
+    cy.tell(replica -> replica.kept().onKnowsAll());
+    camp.settle();
+    assertThat(ana.put("k", "v").record().stamp().timeUs()).isGreaterThan(firstUs + 3600 * SECOND);
   }
 
   @Test
