@@ -306,7 +306,8 @@ final class Outbox {
     for (boolean isAtSaved = false; !isAtSaved; ) {
       Pending item = lane.items.getFirst();
       isAtSaved = item.equals(saved);
-      String words = saver.isReplaced(item) ? "was replaced by a later change." : "has now been shared.";
+      String words =
+          saver.isReplaced(item) ? "was replaced by a later change." : "has now been shared.";
       close(item, item.hasWarned ? words : "");
       lastOfEach.put(item.source, item);
       if (!(isAtSaved && stays)) {

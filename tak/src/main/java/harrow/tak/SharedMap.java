@@ -132,7 +132,8 @@ final class SharedMap implements Outbox.Saver {
 
   private CompletableFuture<?> putRisk(String uid, Put.Date date) {
     return group.put(
-        new Group.Change(Mirror.RISK_PREFIX + uid, "", Kind.MARKER, picture.riskOf(uid), date, true));
+        new Group.Change(
+            Mirror.RISK_PREFIX + uid, "", Kind.MARKER, picture.riskOf(uid), date, true));
   }
 
   /** Tells the store of the changes that have lost, for a server that is restarted. */

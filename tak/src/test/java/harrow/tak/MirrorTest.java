@@ -66,7 +66,13 @@ class MirrorTest extends PlayedGroup {
     killAndStart(
         winner,
         new Value(
-            "ops", risk.key(), stamp(4), "hq", true, new Payload.Text(""), Optional.of(risk.left())));
+            "ops",
+            risk.key(),
+            stamp(4),
+            "hq",
+            true,
+            new Payload.Text(""),
+            Optional.of(risk.left())));
 
     assertThatItDeletes(ana.news());
   }
