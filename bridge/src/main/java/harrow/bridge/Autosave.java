@@ -31,6 +31,7 @@ final class Autosave {
   private record Batch(
       Map<String, Revision> revisions,
       Map<String, String> cursors,
+      String passedOn,
       long standing,
       long beganMs,
       Runnable whenSaved,
@@ -46,6 +47,7 @@ final class Autosave {
 
   private Map<String, Revision> saved = Map.of();
   private Map<String, String> savedCursors = Map.of();
+  private String savedPassedOn = "";
   private Optional<Batch> batch = Optional.empty();
   private long savedStanding;
   private long restUntilMs;
@@ -69,7 +71,8 @@ final class Autosave {
         .keySet()
         .retainAll(sessions.stream().flatMap(each -> each.groups().stream()).collect(toSet()));
     broker.standing().restore(files.readRetained(broker::log));
-    broker.cursors().start(needed);
+    savedPassedOn = files.readPassedOn(broker::log);
+    broker.cursors().start(needed, savedPassedOn);
     broker.sessions().restore(sessions);
   }
 
@@ -103,6 +106,7 @@ final class Autosave {
     if (!failing) {
       saved = done.revisions;
       savedCursors = done.cursors;
+      savedPassedOn = done.passedOn;
       savedStanding = done.standing;
       filed.retainAll(saved.keySet());
       done.whenSaved.run();
@@ -128,19 +132,27 @@ final class Autosave {
     List<String> ended = filed.stream().filter(client -> !revisions.containsKey(client)).toList();
     Map<String, String> cursors = broker.cursors().copy();
     var moved = Optional.of(cursors).filter(not(savedCursors::equals));
+    String passedOn = broker.cursors().copyPassedOn();
+    var ids = Optional.of(passedOn).filter(not(savedPassedOn::equals));
     long standing = broker.standing().revision();
     var topics =
         Optional.of(broker.standing())
             .filter(_ -> standing != savedStanding)
             .map(StandingValues::copy);
     Runnable whenSaved = broker.cursors().afterSave();
-    if (!changed.isEmpty() || !ended.isEmpty() || moved.isPresent() || topics.isPresent()) {
+    if (!changed.isEmpty()
+        || !ended.isEmpty()
+        || moved.isPresent()
+        || ids.isPresent()
+        || topics.isPresent()) {
       filed.addAll(revisions.keySet());
       Moment now = now();
       var failure =
-          CompletableFuture.supplyAsync(() -> write(changed, ended, moved, topics, now), disk);
+          CompletableFuture.supplyAsync(() -> write(changed, ended, moved, ids, topics, now), disk);
       batch =
-          Optional.of(new Batch(revisions, cursors, standing, now.uptimeMs(), whenSaved, failure));
+          Optional.of(
+              new Batch(
+                  revisions, cursors, passedOn, standing, now.uptimeMs(), whenSaved, failure));
     } else {
       whenSaved.run();
     }
@@ -150,10 +162,14 @@ final class Autosave {
       List<SavedSession> changed,
       List<String> ended,
       Optional<Map<String, String>> cursors,
+      Optional<String> passedOn,
       Optional<List<String>> topics,
       Moment now) {
     try {
       files.write(changed, ended, now);
+      if (passedOn.isPresent()) {
+        files.writePassedOn(passedOn.get());
+      }
       if (cursors.isPresent()) {
         files.writeCursors(cursors.get());
       }

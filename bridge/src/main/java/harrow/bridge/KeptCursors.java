@@ -14,13 +14,17 @@ import java.util.Set;
  * <p>A bridge {@linkplain Acknowledgements acknowledges} a message once it has saved its sessions,
  * but another bridge of the node may do so sooner. So it also follows the node's disk, and saves
  * its cursors with them. Most messages then come both ways, and only the first copy is passed on.
+ * The second may come to a later run, so the ids of those that were passed on are saved too.
  */
 final class KeptCursors {
+  /** Thousands of runs of ids. Overflow forgets the oldest, which a later run may repeat. */
+  private static final int MOST_SAVED_CHARS = 256 << 10;
+
   private final Groups groups;
   private final Lanes lanes;
   private final Sessions sessions;
   private final Set<String> followed = new HashSet<>();
-  private final KeptIds passedOn = new KeptIds();
+  private KeptIds passedOn = new KeptIds();
 
   /** A group has none while the follower skips what the node held before the bridge came. */
   private final Map<String, String> cursors = new HashMap<>();
@@ -40,9 +44,10 @@ final class KeptCursors {
   }
 
   /** Goes on from an earlier run's cursors. Until this is called, nothing is followed. */
-  void start(Map<String, String> saved) {
+  void start(Map<String, String> saved, String passedOnEarlier) {
     started = true;
     cursors.putAll(saved);
+    passedOn = KeptIds.parse(passedOnEarlier);
   }
 
   void follow(String group) {
@@ -56,6 +61,10 @@ final class KeptCursors {
     Map<String, String> safe = new HashMap<>(cursors);
     holds.forEach((group, hold) -> safe.put(group, hold.cursor));
     return safe;
+  }
+
+  String copyPassedOn() {
+    return passedOn.text(MOST_SAVED_CHARS);
   }
 
   /** Takes what {@link Groups#follow} tells. */

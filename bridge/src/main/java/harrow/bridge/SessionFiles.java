@@ -28,10 +28,13 @@ import java.util.function.Consumer;
 
 /**
  * A directory with one file for each stored session, one for the cursors of kept messages, one for
- * the retained topics, and the {@link SharedPayloads}. One bridge holds it at a time.
+ * the ids of those that were passed on, one for the retained topics, and the {@link
+ * SharedPayloads}. One bridge holds it at a time.
  */
 final class SessionFiles implements AutoCloseable {
   private static final String CURSORS = "cursors";
+
+  private static final String PASSED_ON = "passed-on";
 
   private static final String RETAINED = "retained";
 
@@ -149,15 +152,26 @@ final class SessionFiles implements AutoCloseable {
     replace(directory.resolve(CURSORS), SavedCursors.encode(cursors));
   }
 
+  String readPassedOn(Consumer<String> log) {
+    return readText(PASSED_ON, "sessions may get kept messages twice", log);
+  }
+
+  /** It must follow {@link #write}, or a crash could rule out a message that no session has. */
+  void writePassedOn(String ids) throws IOException {
+    replace(directory.resolve(PASSED_ON), ids.getBytes(UTF_8));
+  }
+
   List<String> readRetained(Consumer<String> log) {
-    Path file = directory.resolve(RETAINED);
+    return readText(RETAINED, "sessions may miss clearings", log).lines().toList();
+  }
+
+  private String readText(String name, String harm, Consumer<String> log) {
+    Path file = directory.resolve(name);
     try {
-      return Files.exists(file)
-          ? new String(Checksums.read(file), UTF_8).lines().toList()
-          : List.of();
+      return Files.exists(file) ? new String(Checksums.read(file), UTF_8) : "";
     } catch (IOException e) {
-      log.accept("sessions may miss clearings, since %s cannot be read: %s".formatted(file, e));
-      return List.of();
+      log.accept("%s, since %s cannot be read: %s".formatted(harm, file, e));
+      return "";
     }
   }
 

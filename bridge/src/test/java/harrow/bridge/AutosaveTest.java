@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sessions that outlast the bridge. */
 class AutosaveTest {
@@ -439,6 +440,45 @@ class AutosaveTest {
     start();
     rig.broker.on(new KeptEvent.Arrived(kept("1", true), "1"));
     assertThat(rig.say(STORED)).isEqualTo(ACCEPTED + "3206000167000131");
+  }
+
+  /** B2621. The follower was behind, or the node had not read the last acknowledgements. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatWasPassedOnBeforeAStopIsNotPassedOnAgain(boolean wasFollowed) throws IOException {
+    rig.say(STORED + "8206 0001 000167 01" + "e000");
+    rig.broker.cursors().on(new KeptEvent.UpToDate("g", "0"));
+    stop();
+    live("1", true);
+    if (wasFollowed) {
+      fromDisk("1");
+    }
+    stop();
+    start();
+    stop();
+
+    start();
+    rig.broker.on(new KeptEvent.Arrived(kept("1", true), "1"));
+    fromDisk("1");
+    fromDisk("2");
+
+    assertThat(rig.say(STORED)).isEqualTo(ACCEPTED + "3206000167000131" + "3206000167000232");
+  }
+
+  @Test
+  void aDamagedListOfWhatWasPassedOnIsNamedAndLosesNothing() throws IOException {
+    rig.say(STORED + "8206 0001 000167 01" + "e000");
+    rig.broker.cursors().on(new KeptEvent.UpToDate("g", "0"));
+    live("1", true);
+    stop();
+    Path file = state.resolve("mqtt-sessions/passed-on");
+    Files.writeString(file, Files.readString(file).replace("b.1-1", "b.1-9"));
+
+    start();
+    fromDisk("2");
+
+    assertThat(rig.log).singleElement().asString().contains(file + " cannot be read");
+    assertThat(rig.say(STORED)).isEqualTo(ACCEPTED + "3206000167000131" + "3206000167000232");
   }
 
   @Test

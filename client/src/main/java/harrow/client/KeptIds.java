@@ -34,7 +34,7 @@ public final class KeptIds {
   private int ranges;
 
   /** Undoes {@link #text}, and skips whatever comes before that. */
-  static KeptIds parse(String text) {
+  public static KeptIds parse(String text) {
     KeptIds ids = new KeptIds();
     for (var range : RANGE.matcher(text).results().toList().reversed()) {
       ids.put(range.group(1), Long.parseLong(range.group(2)), Long.parseLong(range.group(3)));
@@ -43,7 +43,7 @@ public final class KeptIds {
   }
 
   /** The newest ranges that fit, each after a plus sign. */
-  String text(int maxChars) {
+  public String text(int maxChars) {
     StringBuilder text = new StringBuilder();
     for (var feed : feeds.reversed().entrySet()) {
       for (var range : feed.getValue().reversed().entrySet()) {
