@@ -77,6 +77,7 @@ abstract class PlayedGroup implements Group {
   SharedMap map;
   Phone ana;
   Phone bo;
+  private boolean isTicking;
 
   final class Phone implements Source {
     final List<String> notices = new ArrayList<>();
@@ -110,7 +111,16 @@ abstract class PlayedGroup implements Group {
 
   /** A client behind a real {@link Connection}. */
   final class Wire {
-    final EmbeddedChannel channel = new EmbeddedChannel();
+    /** A real event loop runs no task in the middle of another, as this channel's would. */
+    final EmbeddedChannel channel =
+        new EmbeddedChannel() {
+          @Override
+          public void runPendingTasks() {
+            if (!isTicking) {
+              super.runPendingTasks();
+            }
+          }
+        };
 
     Wire() {
       new Connection(channel, map, _ -> {}).start();
@@ -172,7 +182,9 @@ abstract class PlayedGroup implements Group {
 
   void pass(long durationMs) {
     nowMs += durationMs;
+    isTicking = true;
     map.tick();
+    isTicking = false;
   }
 
   void heard(String xml) {

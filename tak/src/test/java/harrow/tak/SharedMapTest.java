@@ -13,6 +13,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The races that real nodes seldom show, between a client's event and its saving. */
 class SharedMapTest extends PlayedGroup {
@@ -47,6 +49,26 @@ class SharedMapTest extends PlayedGroup {
     wallLeadMs = -3_600_000;
     killAndStart(value(9, CLOSED, false, 60));
     assertThat(asked.remove().change.date()).isEqualTo(date);
+  }
+
+  /** The store ranks a put by its date, as {@code DatedPutTest} shows. */
+  @ParameterizedTest
+  @CsvSource({"-3600000, true", "-1000, true", "1000, false", "60000, false"})
+  void whatItHadReadUndoesOnlyChangesThatAreOlder(int rivalLaterMs, boolean wins) throws Exception {
+    int readMs = 7_200_000;
+    pass(readMs);
+    ana.send(OPEN);
+    nowMs += 30_000;
+    killAndStart();
+    killAndStart(value(readMs + rivalLaterMs, CLOSED, false, 30));
+    map.on(new StoreEvent.CaughtUp("ops"));
+
+    Asked put = asked.remove();
+    assertThat(put.change.date()).isEqualTo(new Put.Date(readMs, Optional.empty()));
+    put.save(readMs);
+
+    assertThat(bo.news()).containsExactly(wins ? OPEN : CLOSED);
+    assertThatNothingIsLeft();
   }
 
   @Test
@@ -267,8 +289,7 @@ class SharedMapTest extends PlayedGroup {
       wire.send(xml("m" + i, "a-h-G", "h-e", ""));
       asked.remove().fail("the disk is full");
     }
-    pass(2000);
-    pass(8000);
+    pass(10_000);
     assertThat(wire.news()).contains("36 notices");
   }
 
