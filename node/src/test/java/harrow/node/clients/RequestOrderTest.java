@@ -11,6 +11,7 @@ import harrow.node.socket.RequestParser;
 import harrow.node.store.InlineStore;
 import harrow.protocol.api.Result;
 import harrow.store.LiveRecord;
+import harrow.testing.OpenBug;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -53,7 +54,7 @@ class RequestOrderTest {
     ask("send", "'op':'send','text':'on'" + level);
     net.runFor(SECOND);
 
-    assertThat(heardByBo()).containsExactly("off", "on");
+    assertThat(heardBy(bo)).containsExactly("off", "on");
   }
 
   @Test
@@ -67,7 +68,7 @@ class RequestOrderTest {
     net.join(net.add("cy")).awaitMembers(3);
     net.runFor(3 * SECOND);
 
-    assertThat(heardByBo()).containsExactly("last words", "off");
+    assertThat(heardBy(bo)).containsExactly("last words", "off");
   }
 
   @Test
@@ -82,7 +83,26 @@ class RequestOrderTest {
     net.join(net.add("cy")).awaitMembers(3);
     net.runFor(3 * SECOND);
 
-    assertThat(heardByBo()).containsExactly("last words", "off", "on");
+    assertThat(heardBy(bo)).containsExactly("last words", "off", "on");
+  }
+
+  @Test
+  @OpenBug(id = "B2281", failsWith = "the order that cy heard")
+  void aWillThatMustBeSentAgainKeepsItsPlace() throws BadRequest {
+    Pair.Client cy = net.join(net.add("cy"));
+    ana.awaitMembers(3);
+    ask("claim", "'op':'claim','name':'pump','text':'off'");
+    net.runFor(SECOND);
+
+    // It is the root.
+    net.cutOff.add(net.bo);
+    ask("release", "'op':'release','name':'pump','fire':true");
+    ana.awaitMembers(2);
+    ask("send", "'op':'send','text':'on'");
+    net.runFor(8 * SECOND);
+
+    assertThat(heardBy(cy)).containsExactlyInAnyOrder("off", "on");
+    assertThat(heardBy(cy)).as("the order that cy heard").containsExactly("off", "on");
   }
 
   @ParameterizedTest
@@ -125,8 +145,8 @@ class RequestOrderTest {
         .toList();
   }
 
-  private List<String> heardByBo() {
-    return bo.all(Notice.Message.class).stream()
+  private static List<String> heardBy(Pair.Client client) {
+    return client.all(Notice.Message.class).stream()
         .map(notice -> notice.message().payload())
         .map(sent -> sent.stored() ? LiveRecord.of(sent).record().draft().payload() : sent)
         .map(payload -> new String(payload.bytes(), UTF_8))
