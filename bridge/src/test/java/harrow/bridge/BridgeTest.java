@@ -90,6 +90,8 @@ class BridgeTest {
           Socket client = new Socket(InetAddress.getLoopbackAddress(), bridge.port())) {
         client.getOutputStream().write(HexFormat.of().parseHex(CONNECT + Rig.subscribe("f/#")));
         assertThat(new BufferedReader(Channels.newReader(node, UTF_8)).readLine()).contains("join");
+        // Were the loop still busy with the join, the value could precede the subscription.
+        publish(bridge, "");
         String value =
             "{'event':'message','group':'f','from':'b/1','key':'f/x','stamp':'1','text':'1'}";
         say(
