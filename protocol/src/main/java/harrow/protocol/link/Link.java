@@ -211,6 +211,13 @@ public final class Link implements Channel {
     return flow.isOverrun();
   }
 
+  /**
+   * Whether it is suspect and not heard at all. A queue would delay packets, but keep them coming.
+   */
+  public boolean seemsCut() {
+    return isSuspect() && watch.isMute();
+  }
+
   /** If so, a silence is more likely its queue than a cut. */
   public boolean wasLatelyOverrun() {
     return flow.wasLatelyOverrun();
@@ -250,6 +257,12 @@ public final class Link implements Channel {
     if (watch.expect()) {
       links.activate(this);
     }
+  }
+
+  /** L7: another node has given the peer up. That alone is no verdict here. */
+  public void onReportedDown() {
+    watch.onReportedDown();
+    links.activate(this);
   }
 
   /** Sends one probe, or one dial, when the budget allows. The listener hears if it is answered. */

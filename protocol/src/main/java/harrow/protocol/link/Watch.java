@@ -24,6 +24,12 @@ final class Watch {
   /** A link on which something is awaited is left no longer than this without a question. */
   private static final long AWAITED_US = Promised.FADE_US / 4;
 
+  /**
+   * Ends that beat often probe at least this often while they miss each other. A fade that takes
+   * either way then ends with a probe or its answer, however far off the next beat is.
+   */
+  private static final long SILENT_GAP_US = Promised.FADE_US / 8;
+
   /** An end that has stalled may next stall for this many times as long. */
   private static final int STALL_GROWTH = 4;
 
@@ -61,6 +67,9 @@ final class Watch {
   private long heardUs = LONG_AGO;
   private long resumedUs = LONG_AGO;
   private boolean on;
+
+  /** Whether another node has given the peer up in its present silence. */
+  private boolean isReportedDown;
 
   Watch(Agenda agenda, Path path, Uplink uplink, NetworkHealth nearHealth) {
     this.agenda = agenda;
@@ -127,6 +136,7 @@ final class Watch {
       uplink.onHeardNearby(cameUs);
     }
     heardUs = on ? cameUs : LONG_AGO;
+    isReportedDown = false;
     if (header.beatUs() != Header.NONE && skipped >= 0) {
       peerBeatUs = header.beatUs();
     }
@@ -146,6 +156,11 @@ final class Watch {
       health().onOutage(agenda.nowUs(), outageUs);
     }
     return on && outageUs > CYCLES_ALLOWED * agenda.level().max(path.peerLevel()).cycleUs();
+  }
+
+  /** Another node has given the peer up, so its silence is not that of a change in our route. */
+  void onReportedDown() {
+    isReportedDown = isSuspect();
   }
 
   /** The peer has restarted. */
@@ -232,24 +247,29 @@ final class Watch {
     if (inFlight || nowUs < expectedUntilUs) {
       askUs = Math.min(askUs, Math.max(AWAITED_US, timeoutUs + (inFlight ? 1 : 3) * ackDelayUs));
     }
+    boolean bothBeatOften = on && path.isFar() && beatsOften() && isOften(heartbeat.promisedUs());
+    long silentGapUs =
+        bothBeatOften ? Math.max(SILENT_GAP_US, Math.max(spacingUs, ackDelayUs)) : NEVER;
+    boolean mayBeRerouted = !uplinkFailed && !isReportedDown;
     return new FailureDetector.Terms(
         timeoutUs,
         patienceFor(estimator.smoothedRttUs()) / 2,
         ackDelayUs,
         on ? toleranceUs : UNWATCHED_PATIENCE * (toleranceUs + Promised.LONGEST_RTT_US / 2),
         spacingUs,
+        silentGapUs,
         path.isFar() ? uplink.probes(nowUs) : nearHealth.probes(),
         Math.max(askUs, inFlight ? ackDelayUs : 3 * ackDelayUs),
         jitterUs + TICK_US + restUs,
         health().beats(),
-        uplinkFailed ? 0 : leastSilenceUs(),
-        uplinkFailed ? 0 : detourUs(longRttUs, spacingUs));
+        mayBeRerouted ? leastSilenceUs(silentGapUs) : 0,
+        mayBeRerouted ? detourUs(longRttUs, spacingUs) : 0);
   }
 
-  /** A fade may end on the longest route. Where beats are frequent, the next shows that first. */
-  private long leastSilenceUs() {
+  /** A fade may end on the longest route. Where packets are frequent, the next shows that first. */
+  private long leastSilenceUs(long silentGapUs) {
     return path.isFar() && beatsOften()
-        ? Promised.FADE_US + peerBeatUs + Promised.LONGEST_RTT_US / 2
+        ? Promised.FADE_US + Math.min(peerBeatUs, silentGapUs) + Promised.LONGEST_RTT_US / 2
         : 0;
   }
 
@@ -311,7 +331,11 @@ final class Watch {
 
   /** Whether a silence would show by itself about as soon as a probe could show it. */
   boolean beatsOften() {
-    return peerBeatUs <= Promised.FADE_US / 2;
+    return isOften(peerBeatUs);
+  }
+
+  private static boolean isOften(long beatUs) {
+    return beatUs <= Promised.FADE_US / 2;
   }
 
   boolean isOn() {
@@ -320,6 +344,11 @@ final class Watch {
 
   boolean isOverdue() {
     return detector.overdueAtUs() <= agenda.nowUs();
+  }
+
+  /** Whether nothing at all has come for as long as any peer that beats often may be quiet. */
+  boolean isMute() {
+    return isOften(peerBeatUs) && agenda.nowUs() - heardUs > Promised.FADE_US / 2;
   }
 
   boolean isSuspect() {

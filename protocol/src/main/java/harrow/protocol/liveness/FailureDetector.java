@@ -32,6 +32,7 @@ public final class FailureDetector {
    * @param ackDelayUs how much longer that to any other packet may
    * @param toleranceUs for how long packets that are sent, or their answers, may vanish harmlessly
    * @param spacingUs the least time between probes
+   * @param silentGapUs the most, if the peer's verdict counts on hearing them
    * @param probes how many must time out after that
    * @param heartbeatUs how long the link may be left without a question
    * @param jitterUs by how much one packet may be slower than the one before it
@@ -45,6 +46,7 @@ public final class FailureDetector {
       long ackDelayUs,
       long toleranceUs,
       long spacingUs,
+      long silentGapUs,
       int probes,
       long heartbeatUs,
       long jitterUs,
@@ -190,8 +192,8 @@ public final class FailureDetector {
     }
     long denseUs = lastAskedUs + terms.spacingUs;
     // These bring the verdict no nearer, so a congested path spaces them as it does its receipts.
-    long sparseUs =
-        lastAskedUs + Math.max((terms.toleranceUs + terms.oneWayUs) / PARTS, terms.ackDelayUs);
+    long partUs = Math.min((terms.toleranceUs + terms.oneWayUs) / PARTS, terms.silentGapUs);
+    long sparseUs = lastAskedUs + Math.max(partUs, terms.ackDelayUs);
     long wantedUs =
         unanswered <= BY_CHANCE
             ? denseUs

@@ -130,16 +130,47 @@ class BeatsTest {
     }
   }
 
+  /** Such a link is too quiet for quick beats, so its verdict goes by the peer's probes. */
+  @ParameterizedTest
+  @ValueSource(ints = {20, 50, 140, 400})
+  void norOneThatCarriesTenPacketsASecond(int roundTripMs) {
+    for (int step = 0; step < 60; step++) {
+      connect(roundTripMs, 0, 0);
+      murmur(5 * SECOND + step / 2 * 7 * MS);
+      assertThat(pair.ann.promisedUs()).as("the link beats slowly").isGreaterThan(125 * MS);
+      (step % 2 == 0 ? (Runnable) pair::cut : (Runnable) pair::cutFromAnn).run();
+      murmur(FADE_US);
+      pair.network.set(Weather.calm(325 * MS));
+      pair.network.heal();
+      murmur(3 * SECOND);
+
+      assertThat(pair.ann.count(Counter.LINKS_DOWN) + pair.bob.count(Counter.LINKS_DOWN))
+          .as("verdicts at step %d", step)
+          .isZero();
+    }
+  }
+
+  @Test
+  void whichStillNoticesACutWithinASecond() {
+    connect(50, 0, 0);
+    murmur(5 * SECOND);
+
+    pair.cut();
+    murmur(SECOND);
+
+    assertThat(List.of(pair.ann, pair.bob)).as("given up").allMatch(End::isDown);
+  }
+
   @Test
   @OpenBug(id = "B878", failsWith = "given up")
   void aLinkThatWasLatelyInUseNoticesACutWithinASecond() {
     assertQuietLinkIsDownAfter(SECOND);
   }
 
-  /** The fade may begin just before one beat and end just after another. */
+  /** The fade may begin just before a beat and end just after a probe. */
   @Test
-  void orOnceTwoBeatsAFadeAndTheLongestDetourHavePassed() {
-    assertQuietLinkIsDownAfter(2 * 250 * MS + FADE_US + 325 * MS + 10 * MS);
+  void orOnceABeatAFadeAProbeAndTheLongestDetourHavePassed() {
+    assertQuietLinkIsDownAfter(250 * MS + FADE_US + FADE_US / 8 + 325 * MS + 10 * MS);
   }
 
   private void assertQuietLinkIsDownAfter(long cutForUs) {
@@ -210,11 +241,19 @@ class BeatsTest {
   }
 
   private void talk(long forUs) {
-    for (long leftUs = forUs; leftUs > 0; leftUs -= SEND_GAP_US) {
+    sendEvery(SEND_GAP_US, forUs);
+  }
+
+  private void murmur(long forUs) {
+    sendEvery(100 * MS, forUs);
+  }
+
+  private void sendEvery(long gapUs, long forUs) {
+    for (long leftUs = forUs; leftUs > 0; leftUs -= gapUs) {
       for (End end : List.of(pair.ann, pair.bob)) {
         end.sendAndAwait(++sent, 50);
       }
-      pair.network.run(Math.min(leftUs, SEND_GAP_US));
+      pair.network.run(Math.min(leftUs, gapUs));
     }
   }
 

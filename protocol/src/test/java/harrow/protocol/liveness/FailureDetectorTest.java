@@ -29,6 +29,7 @@ class FailureDetectorTest {
               20 * MS,
               TOLERANCE_US,
               SPACING_US,
+              NEVER,
               PROBES,
               HEARTBEAT_US,
               0,
@@ -65,7 +66,18 @@ class FailureDetectorTest {
     detector.tune(
         nowUs,
         new FailureDetector.Terms(
-            SECOND, 0, 20 * MS, TOLERANCE_US, SPACING_US, PROBES, HEARTBEAT_US, 0, PROBES, 0, 0));
+            SECOND,
+            0,
+            20 * MS,
+            TOLERANCE_US,
+            SPACING_US,
+            NEVER,
+            PROBES,
+            HEARTBEAT_US,
+            0,
+            PROBES,
+            0,
+            0));
     assertThat(detector.suspectAtUs()).isLessThanOrEqualTo(nowUs);
 
     detector.onAnswered(nowUs, nowUs);
