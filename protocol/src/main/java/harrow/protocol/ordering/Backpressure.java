@@ -37,6 +37,11 @@ record Backpressure(Links links, Spreader spreader, Followers followers) {
         !pressed && (isCongested() || (!ample && followers.anyLink(Link::isPeerLimited))));
   }
 
+  /** How many groups share this node's links. */
+  int groupCount() {
+    return Math.max(1, links.groupCount());
+  }
+
   boolean hasFarChild() {
     return followers.anyLink(Link::isFar);
   }

@@ -141,7 +141,8 @@ final class Flow {
       return false;
     }
     // O9: what is numbered cannot be shed, and a member that has no room for it ends the view.
-    long appetite = Math.min(spreader.appetite(), station.backlogs.lendable() - log.weight());
+    long appetite =
+        Math.min(spreader.appetite(limit.keepsUp()), station.backlogs.lendable() - log.weight());
     window.measure(spanUs);
     appetite = Math.min(appetite, window.room());
     boolean yields = !numbering.hasMoreThanBulk() && (backpressure.isClaimed() || mayDelayAKey());

@@ -71,8 +71,8 @@ final class Limit {
       return new Path(roundTripUs, rate, other, ample, congested);
     }
 
-    Path uncongested() {
-      return new Path(roundTripUs, rate, presumed, ample, false);
+    Path withCongestion(boolean on) {
+      return new Path(roundTripUs, rate, presumed, ample, on);
     }
 
     Path presumingAtMost(double most) {
@@ -113,7 +113,7 @@ final class Limit {
   }
 
   void setPath(Path latest) {
-    path = latest.ample && isRecent(pressedUs) ? latest.uncongested() : latest;
+    path = latest.ample && isRecent(pressedUs) ? latest.withCongestion(false) : latest;
     measured = isInherited ? Math.min(measured, path.rate) : measured;
   }
 
@@ -201,6 +201,10 @@ final class Limit {
     queuedUs = agenda.nowUs();
   }
 
+  boolean hasStandingQueue() {
+    return isRecent(queuedUs);
+  }
+
   /**
    * The sequencer is batching for its processor, so an ample path's delay is of that kind too. This
    * is remembered: a shorter horizon would leave it idle, which would keep the horizon short.
@@ -245,6 +249,15 @@ final class Limit {
     return path.ample && !path.congested;
   }
 
+  /** Whether they have, and all that was offered lately has been numbered promptly. */
+  boolean keepsUp() {
+    return isAmple() && !hasStandingQueue();
+  }
+
+  boolean isCongested() {
+    return path.congested;
+  }
+
   /** How much may be numbered and not yet acknowledged by all. */
   long weight() {
     return weightAt(rate());
@@ -272,7 +285,7 @@ final class Limit {
    * lost too.
    */
   long forSenders(long unnumbered) {
-    boolean wanting = isRecent(lateUs) || isRecent(queuedUs);
+    boolean wanting = isRecent(lateUs) || hasStandingQueue();
     long weight = wanting ? weight() : weightAt(rateOr(path.rate));
     if (wanting || path.congested) {
       return Math.max(1, weight * weight / (weight + QUEUE_PARTS * unnumbered));

@@ -89,11 +89,18 @@ final class Spreader {
     }
   }
 
-  /** How much more the sequencer should number. What cannot be sent yet is better left waiting. */
-  long appetite() {
+  /**
+   * How much more the sequencer should number. What cannot be sent yet is better left waiting.
+   *
+   * @param keepsUp whether the group has been carrying all that is offered. A child that is cut off
+   *     then holds nobody back, or the others would meet a verdict's worth of messages in the flush
+   */
+  long appetite(boolean keepsUp) {
     long most = appetiteOfUplink();
     for (Follower follower : followers.all()) {
-      most = follower.link.isFar() ? Math.min(most, appetiteOf(follower)) : most;
+      if (follower.link.isFar() && !(keepsUp && follower.link.seemsCut())) {
+        most = Math.min(most, appetiteOf(follower));
+      }
     }
     return most;
   }

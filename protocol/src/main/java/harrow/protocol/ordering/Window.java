@@ -40,6 +40,9 @@ final class Window {
   /** What the log had carried when every member was last in the tree. */
   private long fedWeight;
 
+  /** Whether entries were then queueing for their numbers, so that its way had no room to spare. */
+  private boolean wasBacklogged;
+
   Window(View.Context context, View.Parts parts, Followers followers, Backpressure backpressure) {
     station = context.station();
     roster = parts.roster();
@@ -82,6 +85,7 @@ final class Window {
     }
     limit.setPath(path(), sampler.oldestUs(station.nowUs()));
     sampler.poll(station.nowUs());
+    wasBacklogged = isUnfed() ? wasBacklogged : limit.hasStandingQueue();
     fedWeight = leavesAMemberBehind() ? fedWeight : log.carried();
   }
 
@@ -89,7 +93,9 @@ final class Window {
   long room() {
     long room = limit.pacedRoom();
     if (leavesAMemberBehind()) {
-      room = Math.min(room, fedWeight + FIRST_WEIGHT - log.carried());
+      // Each group with a backlog would take all that it may, and they share that member's way.
+      long allowance = FIRST_WEIGHT / (wasBacklogged ? backpressure.groupCount() : 1);
+      room = Math.min(room, fedWeight + allowance - log.carried());
     }
     if (leavesAMemberBehind() || awaitsKeys()) {
       room = Math.min(room, limit.weightBesideKeys() - log.carried() + log.acknowledgedWeight());
@@ -118,10 +124,10 @@ final class Window {
 
   /**
    * No link holds the numbering back for a member that is out of the tree, yet it must fetch it
-   * all. On an ample path it soon will, so the others go on.
+   * all. On an ample path that was keeping up it soon will, so the others go on.
    */
   private boolean leavesAMemberBehind() {
-    return isUnfed() && !limit.isAmple();
+    return isUnfed() && (wasBacklogged || !limit.isAmple());
   }
 
   private boolean awaitsKeys() {
@@ -149,6 +155,10 @@ final class Window {
       limit.onPressed();
     }
     Limit.Path path = backpressure.path(roundTripUs, pressed, traffic.part());
+    if (followers.covered().cardinality() < roster.size() && limit.isCongested()) {
+      // The link that showed it may be the one that has gone.
+      path = path.withCongestion(true);
+    }
     boolean behind = stability.subtree().acknowledgedByMe() < log.end() && stability.isSettled();
     // The links say nothing of a member that is out of the tree, or has yet to finish a flush.
     return behind || (path.ample() && (isUnfed() || isStillUnsettled())) ? path.doubted() : path;

@@ -11,10 +11,10 @@ import harrow.protocol.api.Send;
 import harrow.protocol.network.Node;
 import harrow.protocol.roster.Rank;
 import harrow.protocol.station.Contact;
-import harrow.testing.OpenBug;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -33,16 +33,30 @@ class BacklogBeforeKeyTest {
   private int sends;
 
   @Test
-  @OpenBug(id = "B2500", failsWith = "ms until one key without the head")
   void aSiteHasAKeyInTimeWhenItsHeadIsRevoked() {
-    form(8, 3, 5);
+    loseTheFarHead(8, head -> members.getFirst().revoke(head));
+  }
+
+  @Test
+  void orLeaves() {
+    loseTheFarHead(8, head -> groups.forEach(head::leave));
+  }
+
+  /** What they leave to flush is summed, since they share the site's link. */
+  @Test
+  void howeverManyGroupsThereAre() {
+    loseTheFarHead(32, head -> members.getFirst().revoke(head));
+  }
+
+  private void loseTheFarHead(int groupCount, Consumer<Machine> fault) {
+    form(groupCount, 3, 5);
     Machine head =
         members.stream().filter(each -> each.site.equals("site-1")).findFirst().orElseThrow();
     offerFor(10 * SECOND);
-    assertThat(haveOneKey()).as("whole before the revocation").isTrue();
+    assertThat(haveOneKey()).as("whole before the fault").isTrue();
 
     members.remove(head);
-    members.getFirst().revoke(head);
+    fault.accept(head);
 
     assertThat(msUntilOneKey())
         .as("ms until one key without the head")
@@ -50,7 +64,6 @@ class BacklogBeforeKeyTest {
   }
 
   @Test
-  @OpenBug(id = "B2501", failsWith = "ms until one key with the root")
   void allHaveOneKeyInTimeWhenTheirRootResumes() {
     form(4, 2, 2, 2, 2);
     Machine root = members.getFirst();
