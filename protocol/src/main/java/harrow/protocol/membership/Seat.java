@@ -410,7 +410,9 @@ final class Seat implements Surroundings {
       coordinator.standDown();
     }
     if (views.open() instanceof View open) {
-      open.setCutOff(!tree.isSure());
+      // After a verdict the way is sure again, but leads to a root that numbers nothing.
+      long sequencer = open.roster().get(open.sequencer()).rank();
+      open.setCutOff(!tree.isSure() || tree.place().depthOf(sequencer) < 0);
     }
     unlisted.poll();
     credentials.poll();

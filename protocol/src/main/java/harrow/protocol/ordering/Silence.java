@@ -12,8 +12,10 @@ import harrow.protocol.station.Promised;
  * would be no sooner after a fade, and would end {@code unknown} after a cut.
  */
 final class Silence {
-  /** By then a verdict has come, unless the doubt is false. */
-  private static final long LONGEST_US = 2 * Promised.FADE_US;
+  /**
+   * By then even busy machines have had their verdict and their view, unless the doubt is false.
+   */
+  private static final long LONGEST_US = Promised.SPLIT_US / 2;
 
   /** A send that may be held this long can sit out a verdict and the view that follows. */
   private static final long PATIENT_MS = Promised.HEAL_US / Agenda.MS;

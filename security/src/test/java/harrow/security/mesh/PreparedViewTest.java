@@ -11,6 +11,8 @@ import harrow.protocol.api.Payload;
 import harrow.protocol.api.Priority;
 import harrow.protocol.api.Result;
 import harrow.protocol.api.Send;
+import harrow.protocol.frame.Frame;
+import harrow.protocol.frame.RollCallFrame.Answer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -86,6 +88,30 @@ class PreparedViewTest {
     assertThat(sender.heard().stream().skip(inOldView))
         .isNotEmpty()
         .doesNotContainAnyElementsOf(rootsSide.getFirst().heard());
+  }
+
+  /** B2682: on busy machines the view comes long after the verdict, as this late answer has it. */
+  @Test
+  void whatIsSentWhileThatSideAwaitsItsViewIsKeptForIt() {
+    Host sender = farSide.get(1);
+    List<Frame> answers = new ArrayList<>();
+    Implant root = new Implant(farSide.getFirst());
+    root.tamper((from, frame) ->
+        frame instanceof Answer && from.equals(sender.name()) && answers.add(frame)
+            ? List.of()
+            : List.of(frame));
+    mesh.split(farSide);
+    talk(hosts, 500 * MS);
+    int earlier = said.size();
+
+    talk(List.of(sender), 1500 * MS);
+    assertThat(sender.all(Event.View.class)).isEmpty();
+    root.tamper((_, frame) -> List.of(frame));
+    root.hear(sender, answers.getLast());
+    mesh.runFor(2 * SECOND);
+
+    mesh.awaitView(0, farSide);
+    assertThat(farSide.getLast().heard()).containsAll(said.subList(earlier, said.size()));
   }
 
   /** It comes from a view that the sequencer has left, so its cut is not that view's end. */
