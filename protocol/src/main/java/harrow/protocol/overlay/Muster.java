@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -256,8 +257,7 @@ public final class Muster {
             && (link.wasJustGivenUp()
                 || link.isRevoked()
                 || (isNeighbour(link) && link.isSuspect())));
-    List<Member> targets =
-        new ArrayList<>(current.inTurn(missing, Sweep.depth(links), Sweep.MAX_TARGETS));
+    List<Member> targets = inTurn(current, missing);
     targets.removeIf(member -> links.find(member.name()) instanceof Link link && isNeighbour(link));
     sweep = sweep != null ? sweep : new Sweep(agenda, links, current.me().contact().site());
     // A search for a parent that has found nobody has been narrow already.
@@ -273,6 +273,23 @@ public final class Muster {
             roster.indexOf(target.member), !agenda.due(target.foundUs + patienceFor(target.link)));
       }
     }
+  }
+
+  /**
+   * A member whose link is suspect for another group's sake is tried, but stands for nobody. Its
+   * verdict will take it off the list, and the next of its site must not begin its turn only then.
+   */
+  private List<Member> inTurn(Shape current, List<Member> missing) {
+    int depth = Sweep.depth(links);
+    Set<Member> targets = new LinkedHashSet<>(current.inTurn(missing, depth, Sweep.MAX_TARGETS));
+    if (missing.removeIf(this::awaitsVerdict)) {
+      targets.addAll(current.inTurn(missing, depth, Sweep.MAX_TARGETS));
+    }
+    return new ArrayList<>(targets);
+  }
+
+  private boolean awaitsVerdict(Member member) {
+    return links.find(member.name()) instanceof Link link && link.isWatched() && link.isSuspect();
   }
 
   private boolean isNeighbour(Link link) {
