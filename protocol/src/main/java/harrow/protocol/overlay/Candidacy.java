@@ -3,6 +3,7 @@ package harrow.protocol.overlay;
 import static java.util.Objects.requireNonNullElse;
 
 import harrow.protocol.frame.TreeFrame.Lead;
+import harrow.protocol.frame.TreeFrame.Need;
 import harrow.protocol.frame.TreeFrame.Report;
 import harrow.protocol.roster.Machine;
 import harrow.protocol.roster.Member;
@@ -47,7 +48,7 @@ public final class Candidacy {
   /** It is fixed by the first answer, since a rank that moved later might move the root. */
   private Machine machine = Machine.ORDINARY;
 
-  /** Whether the view that it is about to make as a root leaves out more than one member. */
+  /** Whether the view that it is about to make as a root has the deadline of a split. */
   private boolean splits;
 
   private int viewSize;
@@ -89,10 +90,13 @@ public final class Candidacy {
   /**
    * This root is about to make a view of that tree. After a split it keeps its place however
    * starved it is (T13): the deadline has no room for a second view from so slow a node, its load
-   * falls with its members, and the heal will give it another chance.
+   * falls with its members, and the heal will give it another chance. The loss of one member is a
+   * split too, unless another has come. Under churn every view of so slow a root loses somebody.
    */
   public void onCall(Report summary) {
-    splits = viewSize - summary.covered().cardinality() > 1;
+    int staying = summary.covered().cardinality();
+    boolean gains = summary.need() != Need.NONE && summary.size() > staying;
+    splits = viewSize - staying > (gains ? 1 : 0);
   }
 
   /**

@@ -221,6 +221,8 @@ final class Sweep {
       if (!target.hasAnswered() && !timed.link.wasJustGivenUp()) {
         // One lost packet must leave nobody out, so it is the second try that is waited for.
         long dueUs = timed.link.answerDueUs(timed.sinceUs, roundTripUs) + RETRY_US;
+        // L20: a starved node answers only in its next cycle.
+        dueUs += timed.link.peerLevel().isStarved() ? timed.link.peerLevel().cycleUs() : 0;
         if (!agenda.due(Math.min(dueUs, timed.sinceUs + Promised.DEEPEST_QUEUE_US))) {
           agenda.wakeAt(agenda.nowUs() + WAVE_US);
           return true;

@@ -44,13 +44,30 @@ class StarvedHeadTest {
     assertThat(head.children()).isEmpty();
   }
 
+  /** B2685: the second view came 5 to 9 s after the crash. */
   @Test
-  void aRootStillStandsAsideWhenOneMemberCrashes() {
+  void soDoesTheCrashOfOneMemberUnderAStarvedRoot() {
     Camp.Node root = starveHeadOf(0);
+    int views = root.views;
 
     camp.nodes.getLast().kill();
+    camp.chat(2 * Promised.SPLIT_US);
+
+    assertThat(root.viewSize).isEqualTo(camp.nodes.size() - 1);
+    assertThat(root.views).isEqualTo(views + 1);
+  }
+
+  @Test
+  void aRootStandsAsideWhenThatOneMemberReturns() {
+    Camp.Node root = starveHeadOf(0);
+    Camp.Node last = camp.nodes.getLast();
+    camp.nodes.forEach(other -> camp.cut(last, other));
+    camp.chat(Promised.SPLIT_US);
+
+    camp.network.heal();
     camp.chat(Promised.HEAL_US);
 
+    assertThat(root.viewSize).isEqualTo(camp.nodes.size());
     assertThat(root.internals().view(Camp.GROUP).isSequencer()).isFalse();
   }
 
