@@ -6,4 +6,7 @@
 
 **Cause (read).** In a line nobody has two witnesses besides the device that it vets, so `Vetter.mayBeStalled` waits 5 s at every edge.
 
+**Traced.** In one simulated heal of 11.1 s the edges were vetted side by side. The last pair met after 2.8 s and waited its 5 s. Its report, the call, the answers and the install then took 3.3 s along the line.
+A call that went out before that last vetting had ended would save about 1.8 s there, but hold the other members' sends meanwhile. A shorter wait would let a revoked device in past a peer that is only stalled. Neither was built.
+
 **Test.** `LineTest.soDoFourInALine` is expected to fail. The test before it, in which all hear each other, passes.
