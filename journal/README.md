@@ -102,6 +102,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [Early calls](early-calls.md)
 - [Losses first](losses-first.md)
 - [Late splits in `storm-4000`](late-splits.md)
+- [Between a fault and its messages' outcomes](after-a-fault.md)
 - [Closing a view's receipts](closing-a-view.md)
 - [Dated ways, and who is left out](dated-ways.md)
 - [One silent link speaks for a site, and what a storm is made of](lookout.md)
@@ -297,8 +298,6 @@ The reports of the large runs are in [results/](results).
 - [B2430](bugs/B2430-refusal-reorders-publications.md): a refusal reorders an MQTT client's publications
 - [B2435](bugs/B2435-retained-values-end-the-bridge.md): retained values end the bridge of a small machine
 - [B2472](bugs/B2472-two-slow-disks-side-by-side.md): two slow disks that are neighbours are not both gone around
-- [B2500](bugs/B2500-backlog-makes-a-key-late-when-a-head-goes.md): a backlog makes a key late when an overloaded site's head is revoked or stopped
-- [B2501](bugs/B2501-late-key-after-a-roots-pause-under-overload.md): after a root's pause under overload, one key takes up to 18 s
 - [B2502](bugs/B2502-burst-at-one-root-stalls-calm-groups.md): one burst in many groups with one root stalls calm groups
 - [B2520](bugs/B2520-one-publisher-shuts-out-the-nodes-other-senders.md): one MQTT publisher on a thin link shuts out the node's other senders
 - [B2533](bugs/B2533-address-taken-for-a-ditto-mark.md): a roster was refused for an address of two lines
@@ -1022,6 +1021,8 @@ Their pages were written while they were open.
 - [B2259](bugs/B2259-store-replaced-twice-keeps-a-replaced-message.md): an author whose store is replaced twice in one run does not replace its lost message
 - [B2437](bugs/B2437-will-goes-over-a-later-connection.md): a will that is not retained can go over its client's later connection
 - [B2471](bugs/B2471-newcomer-carries-one-side-ahead.md): a newcomer with a fast clock carries one side of a split ahead
+- [B2500](bugs/B2500-backlog-makes-a-key-late-when-a-head-goes.md): a backlog makes a key late when an overloaded site's head is revoked or stopped
+- [B2501](bugs/B2501-late-key-after-a-roots-pause-under-overload.md): after a root's pause under overload, one key takes up to 18 s
 - [B2521](bugs/B2521-hung-disk-stops-plain-publications.md): a hung disk stops a bridge's plain publications
 - [B2522](bugs/B2522-puback-for-nobody-beside-a-visitor.md): a PUBACK for a reading kept for nobody, beside a visitor
 - [B2523](bugs/B2523-fired-will-fires-again-over-a-later-value.md): a will that fired on a hung disk fires again over a later value
@@ -1036,3 +1037,10 @@ Their pages were written while they were open.
 - [B2600](bugs/B2600-damaged-author-skips-without-a-gap.md): a message that its author had lost was skipped without a gap
 - [B2601](bugs/B2601-fetched-ahead-of-its-live-copy.md): a message came by the exchange, and then live
 - [B2602](bugs/B2602-every-window-at-every-comparison.md): a feed with many holes was walked at every comparison
+- [B2680](bugs/B2680-a-verdict-restarts-a-search.md): a verdict in one group restarted the search in the others
+- [B2681](bugs/B2681-quiet-links-wait-for-a-beat.md): a link of moderate traffic waited a whole beat longer for its verdict
+- [B2682](bugs/B2682-sends-sealed-for-a-lost-sequencer.md): sends were sealed for a sequencer that was known to be lost
+- [B2683](bugs/B2683-a-dead-head-is-awaited-by-another-route.md): the root waited for a longer route to a head that its own site had given up
+- [B2684](bugs/B2684-a-cut-site-stops-a-busy-group.md): a site that was cut off stopped a busy group until the verdict
+- [B2685](bugs/B2685-a-starved-root-makes-a-crash-late.md): a starved root took two views over one crash, and missed the deadline
+- [B2686](bugs/B2686-a-search-gives-up-on-a-starved-member.md): a search gave up on a starved member before its next cycle
