@@ -50,3 +50,8 @@ Three of the storm's five late splits followed the cut of the valleys, and none 
 
 The flooded survey from 907570470 had a calm p95 of 14.4, against 7.6 at `ae18ae94`. That is its one worst network, 907570472, whose flood falls in the calm seconds.
 Under six other seeds that network's calm median was 1.8 to 3.5 s at `ae18ae94`, with a mean of 2.5. At `2d320142` it was 0.6 to 3.7 s, with a mean of 1.8.
+
+## On other networks
+
+The first 21 networks of the survey from 887541480 had a median wait p99 of 1.00 times what it was, and none left a member out. That run was before B2686.
+One of them, 887541496, had a split of 5.2 s, where it had taken 4.2. It has twenty groups on radios of 250 kbit/s. Under five other seeds its slowest split took 3.8 to 5.0 s before these changes, and 3.8 to 4.6 s after. So we take that for a draw of B71.
