@@ -157,12 +157,13 @@ final class Sender {
   }
 
   /**
-   * L14: a packet that is not full leaves once in each interval of the busier end, and the receipts
-   * of all groups ride in it. Full ones never wait, and nor do repairs or what has a deadline.
+   * L14: to or from a full machine, a packet that is not full leaves about once in its interval,
+   * and the receipts of all groups ride in it. Full ones never wait, and nor do repairs or what has
+   * a deadline.
    */
   private boolean isGathering(Stream stream) {
     Level level = path.peerLevel().max(agenda.shortage());
-    return level != Level.IDLE
+    return level.gatherUs() > 0
         && stream.messagesOut.queuedBytes() < path.mtu.bytes()
         && (!stream.isHurried() || level.isStarved())
         && emptiedUs < agenda.nowUs()

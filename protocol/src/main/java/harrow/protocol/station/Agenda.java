@@ -112,7 +112,7 @@ public final class Agenda {
 
   /** Whether a packet or a frame that is saved is worth a short wait. */
   public boolean isTimeDear() {
-    return load.machinePercent() > Occupancy.AT_EASE || level() != Level.IDLE;
+    return !load.hasSpareCore() || level() != Level.IDLE;
   }
 
   /**

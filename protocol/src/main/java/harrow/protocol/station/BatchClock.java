@@ -15,6 +15,8 @@ import static harrow.protocol.station.Agenda.TICK_US;
  * <p>A machine with time to spare counts all members below the node, since all wait for it. A
  * fuller one must not: its heads would fill it, and their children's too, with polls and short
  * packets.
+ *
+ * <p>Nodes on one core rest no longer than its beat until it is nearly full, however slow it is.
  */
 final class BatchClock {
   /**
@@ -26,7 +28,10 @@ final class BatchClock {
   /** To save wake-ups, it batches for this part of the round trip at most. */
   private static final int THRIFTY_SPAN_PARTS = 3;
 
-  /** It pays 8 ms for each percent of a core that it could save for one member. */
+  /**
+   * It pays 8 ms for each percent of a core that it could save for one member. While the machine is
+   * easy, that is the price of a percent of all its cores.
+   */
   private static final long PRICE_US = 800 * MS;
 
   /**
@@ -79,6 +84,12 @@ final class BatchClock {
   /** A node's clock starts at a multiple of this on its machine's. */
   private static final long BEAT_US = 2 * TICK_US;
 
+  /**
+   * Up to here a core keeps its beat. Every group waits for its slowest machine, and longer rests
+   * would save that only about three points.
+   */
+  private static final double PUNCTUAL_MACHINE = 0.7;
+
   /** The first node leads most groups, and has passed their messages on within this time. */
   private static final long FOLLOWING_US = 2 * MS;
 
@@ -88,6 +99,7 @@ final class BatchClock {
   private double descendants;
   private boolean uplinkLimited;
   private long thriftUs;
+  private long punctualUs = Agenda.NEVER;
   private double ownStretch = 1;
   private double stretch = 1;
   private long intervalUs;
@@ -135,6 +147,7 @@ final class BatchClock {
             ownStretch * spanUs / SPAN_PARTS,
             stretch * Math.min(thriftUs, spanUs / THRIFTY_SPAN_PARTS));
     long wantedUs = (long) (thriftyUs + (ownStretch - 1) * load.delayUs());
+    wantedUs = Math.min(wantedUs, punctualUs);
     intervalUs = Math.clamp(wantedUs, uplinkLimited ? TICK_US : 0, longestUs());
     aligned = load.isOneKnownCore() && intervalUs > TICK_US && stretch == 1;
     intervalUs = aligned ? inWholeBeats(intervalUs) : intervalUs;
@@ -172,7 +185,7 @@ final class BatchClock {
   private void setPrice() {
     double savingUs = PRICE_US * load.wasteShare();
     double frugalUs = savingUs / (1 + children);
-    double sharedUs = savingUs / (1 + descendants);
+    double sharedUs = savingUs / (1 + descendants) / Math.max(1, load.cores());
     double quickUs = Math.clamp(USUAL_US, sharedUs / 2, sharedUs);
     double ease =
         Math.clamp((ROOMY_MACHINE - load.machineShare()) / (ROOMY_MACHINE - EASY_MACHINE), 0, 1);
@@ -181,6 +194,8 @@ final class BatchClock {
     ownStretch =
         stretchFor(Math.max(overhead / (1 + children) - EASY_SHARE, overhead - FULL_SHARE));
     stretch = Math.max(ownStretch, stretchFor(load.machineShare() - ROOMY_MACHINE));
+    double excess = Math.max(load.machineShare() - PUNCTUAL_MACHINE, overhead - FULL_SHARE);
+    punctualUs = load.isOneKnownCore() ? (long) (BEAT_US * stretchFor(excess)) : Agenda.NEVER;
   }
 
   private static double stretchFor(double excessShare) {

@@ -9,9 +9,9 @@ import static harrow.protocol.station.Agenda.MS;
  */
 public enum Level {
   IDLE(0, 0),
-  LOW(15, 15),
-  MEDIUM(35, 20),
-  HIGH(60, 45),
+  LOW(15, 0),
+  MEDIUM(35, 0),
+  HIGH(60, 20),
   FULL(90, 75),
   STARVED(90, 90),
   BADLY_STARVED(180, 180),
@@ -64,7 +64,10 @@ public enum Level {
     return isStarved() ? STARVED.cycleUs / 2 : cycleUs;
   }
 
-  /** How long a packet may wait to be filled. It is less than the node's interval can be. */
+  /**
+   * How long a packet may wait to be filled. That comes on top of both ends' rests, so only a full
+   * machine is worth it. It is less than the node's interval can be.
+   */
   public long gatherUs() {
     return gatherUs;
   }

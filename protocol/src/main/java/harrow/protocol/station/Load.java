@@ -101,6 +101,15 @@ public final class Load {
     return machine.first();
   }
 
+  /** Whether most of a core is idle, so that work hardly ever waits for one. */
+  boolean hasSpareCore() {
+    return (100 - machinePercent()) * Math.max(1, cores()) >= 100 - Occupancy.AT_EASE;
+  }
+
+  double cores() {
+    return machine.cores();
+  }
+
   boolean isOneKnownCore() {
     return machine.id() != 0 && machine.cores() <= 1;
   }

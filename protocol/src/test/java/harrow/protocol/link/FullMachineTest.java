@@ -36,6 +36,19 @@ class FullMachineTest {
   }
 
   @Test
+  void nothingWaitsForALeafThatRestsOnlyFromThrift() {
+    pair = new Pair(1, Weather.calm(100));
+    pair.bob.machineBusy = 0.5;
+    talk(20 * SECOND);
+    assertThat(pair.ann.links.find("bob").peerLevel()).isBetween(Level.LOW, Level.MEDIUM);
+    long anns = pair.ann.count(Counter.PACKETS_SENT);
+
+    talk(SECOND);
+
+    assertThat(pair.ann.count(Counter.PACKETS_SENT) - anns).isGreaterThanOrEqualTo(100);
+  }
+
+  @Test
   void itFillsItsOwnPacketsThoughThatCutsShortFrames() {
     connect(Weather.calm(100));
     frameBytes = 470;

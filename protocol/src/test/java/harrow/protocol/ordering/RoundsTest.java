@@ -88,6 +88,15 @@ class RoundsTest {
   }
 
   @Test
+  void butNotIfThatLeavesWholeCoresIdle() {
+    sequencer.machineBusy = 0.5;
+    sequencer.cores = 8;
+    talk(5 * SECOND);
+
+    assertThat(roundsIn(2 * SECOND)).isEqualTo(200);
+  }
+
+  @Test
   void urgentAndLongMessagesDoNotWaitForTheRound() {
     pressChild();
 
@@ -147,6 +156,7 @@ class RoundsTest {
   private final class Member extends Node {
     boolean isPressed;
     double machineBusy;
+    int cores = 1;
     long heardUs;
 
     Member(Address address) {
@@ -155,7 +165,7 @@ class RoundsTest {
 
     @Override
     public Processors processors() {
-      return new Processors(0, true, 1, 1, isPressed ? 1 : machineBusy);
+      return new Processors(0, true, cores, 1, isPressed ? 1 : machineBusy);
     }
 
     @Override

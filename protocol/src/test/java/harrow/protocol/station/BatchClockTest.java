@@ -60,6 +60,30 @@ class BatchClockTest {
   }
 
   @Test
+  void aVerySlowCoreKeepsItsBeatUntilItIsNearlyFull() {
+    workUs = 4 * MS;
+    machineIsBusy(0.66);
+    pollsIn(15 * SECOND, 0);
+    assertThat(pollsIn(SECOND, 0)).isBetween(49L, 51L);
+
+    machineIsBusy(0.82);
+    pollsIn(15 * SECOND, 0);
+    assertThat(pollsIn(SECOND, 0)).isLessThan(25);
+  }
+
+  @Test
+  void aLeafOnManyCoresRestsOnlyOnceTheyFill() {
+    workUs = 500;
+    agenda.load.readMachineBy(() -> new Processors(1, true, 32, 1, 0.5));
+    pollsIn(15 * SECOND, 0);
+    assertThat(pollsIn(SECOND, 0)).isGreaterThan(200);
+
+    agenda.load.readMachineBy(() -> new Processors(1, true, 32, 1, 0.75));
+    pollsIn(15 * SECOND, 0);
+    assertThat(pollsIn(SECOND, 0)).isLessThan(65);
+  }
+
+  @Test
   void aHeadHurriesForItsWholeSiteOnlyWhileItsMachineHasTimeToSpare() {
     workUs = 2 * MS;
     children = 3;
