@@ -102,4 +102,4 @@ Rounding also shortens a leaf's 25 ms to 20, which may be part of that gain. In 
 ## A stale size in `netcheck` (B1780)
 
 `NarrowPathIT` failed once in four runs on the native program. A check within 4 s of the last counted as the same one, and showed the packet size of a path that had since shrunk.
-A request now measures again if it comes over a second after the last. Two checks that are closer than that still share one measurement.
+A request now measures again if it comes over a second after the last. Two checks that were closer than that still shared one measurement, until [B2620](bugs/B2620-netcheck-repeats-an-old-size.md).

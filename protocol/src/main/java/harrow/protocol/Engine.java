@@ -394,9 +394,9 @@ public final class Engine implements Protocol {
   }
 
   @Override
-  public void probe(long nowUs, Address address) {
+  public void probe(long nowUs, long asker, Address address) {
     moveTo(nowUs);
-    probes.request(address);
+    probes.request(asker, address);
     if (links.relays().isAnyUp()) {
       // A relay finds a member by its name, and not by its address.
       groups.all().stream()

@@ -37,9 +37,18 @@ final class Findings {
 
   void note(List<Status.Peer> peers) {
     for (Status.Peer peer : peers) {
-      found.replaceAll(
-          (target, known) -> target.is(peer) && weight(peer) >= weight(known) ? peer : known);
+      found.replaceAll((target, known) -> target.is(peer) && replaces(peer, known) ? peer : known);
     }
+  }
+
+  /** When another check begins, the node starts again from the least size, on the same path. */
+  private static boolean replaces(Status.Peer peer, Status.Peer known) {
+    boolean isMeasuredAgain =
+        peer.reach().equals(known.reach())
+            && peer.address().equals(known.address())
+            && peer.way().through().equals(known.way().through())
+            && peer.packetBytes() < known.packetBytes();
+    return weight(peer) >= weight(known) && !isMeasuredAgain;
   }
 
   /** Whether waiting longer could tell nothing more. */

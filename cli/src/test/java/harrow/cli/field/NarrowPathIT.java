@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three real nodes, one of them behind a hop that silently drops large packets and fragments. */
 class NarrowPathIT {
@@ -60,14 +61,14 @@ class NarrowPathIT {
     assertThat(view()).isEqualTo(view);
   }
 
-  @Test
-  void netcheckDoesNotRepeatTheSizeOfAPathThatHasSinceShrunk() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void netcheckDoesNotRepeatTheSizeOfAPathThatHasSinceShrunk(int secondsLater) {
     field.withNodes();
     netcheckShows(field.ben, 1452);
 
     field.narrow(field.ben, 1280);
-    // A node takes a request within a second of the last as part of the same check.
-    field.ana.run("sleep 2");
+    field.ana.run("sleep " + secondsLater);
 
     netcheckShows(field.ben, 1232);
   }

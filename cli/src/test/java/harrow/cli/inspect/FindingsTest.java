@@ -46,6 +46,14 @@ class FindingsTest {
     assertThat(findings.areSettled()).isTrue();
   }
 
+  @Test
+  void aSizeStandsWhileAnotherCheckMeasuresThePathAgain() {
+    findings.note(List.of(new Status.Peer("", "", "a:1", "up", 0, 1232, List.of())));
+    findings.note(List.of(new Status.Peer("", "", "a:1", "up", 0, 548, List.of())));
+
+    assertThat(findings.peers().getFirst().packetBytes()).isEqualTo(1232);
+  }
+
   private static Status.Peer peer(String address, String reach) {
     return new Status.Peer("", "", address, reach, 0, 1452, List.of());
   }

@@ -94,5 +94,5 @@ final class Beacon implements Protocol {
   public void revoke(long nowUs, byte[] statement) {}
 
   @Override
-  public void probe(long nowUs, Address address) {}
+  public void probe(long nowUs, long asker, Address address) {}
 }

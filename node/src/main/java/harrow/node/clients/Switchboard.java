@@ -444,7 +444,7 @@ public final class Switchboard {
 
   private void probe(long nowUs, Session session, Request.Probe probe) {
     try {
-      protocol.probe(nowUs, probe.address());
+      protocol.probe(nowUs, session.id, probe.address());
     } catch (IllegalArgumentException refusal) {
       session.tell(new Notice.Rejected(String.valueOf(refusal.getMessage()), null, null));
     }

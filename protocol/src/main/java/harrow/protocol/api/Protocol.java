@@ -81,9 +81,10 @@ public interface Protocol {
   /**
    * Tries for a few seconds to reach an address; {@link #status} shows what came of it.
    *
+   * @param asker tells one client from another, since the path is measured afresh for each
    * @throws IllegalArgumentException with a reason for a person, if too many are being tried
    */
-  void probe(long nowUs, Address address);
+  void probe(long nowUs, long asker, Address address);
 
   /**
    * Adds a peer to those given at the start, by all the addresses of its name, and returns whether

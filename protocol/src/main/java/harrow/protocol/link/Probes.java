@@ -11,6 +11,7 @@ import harrow.protocol.congestion.Budget;
 import harrow.protocol.congestion.UplinkController;
 import harrow.protocol.station.Agenda;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +29,7 @@ public final class Probes {
   private static final long DURATION_US = 4 * SECOND;
   private static final long ROUND_US = 250 * MS;
 
-  /** One check repeats its requests five times in this long, so a later one begins another. */
+  /** A check repeats its requests five times in this long, so its asker's later one is another. */
   private static final long SAME_CHECK_US = SECOND;
 
   /** Those that have not answered go first, but not so far that the others' answers grow old. */
@@ -39,6 +40,13 @@ public final class Probes {
 
   private static final class Target {
     final Address address;
+
+    /** When each check that is under way last asked, by its asker. */
+    final Map<Long, Long> checks = new HashMap<>();
+
+    /** Whether a check has begun since the link last forgot its packet size. */
+    boolean hasOldSize;
+
     boolean wasListed;
     long untilUs;
     long askedUs = LONG_AGO;
@@ -62,9 +70,8 @@ public final class Probes {
   }
 
   /** Probes that address for the next few seconds. */
-  public void request(Address address) {
-    Target known = targets.get(address);
-    if (known == null) {
+  public void request(long asker, Address address) {
+    if (!targets.containsKey(address)) {
       if (targets.size() >= MOST_TARGETS) {
         throw new IllegalArgumentException(
             "this node is already probing %d addresses; try again in a few seconds"
@@ -74,20 +81,26 @@ public final class Probes {
         // Only a dial would try where the peer is said to be now, and the next may be far off.
         link.peer.forEachAddress(link.route::consider);
       }
-      forgetPacketSize(address);
       targets.computeIfAbsent(address, Target::new).wasListed =
           links.unprovedAddresses.has(address);
       links.forgetAlias(address);
-    } else if (agenda.nowUs() - (known.untilUs - DURATION_US) > SAME_CHECK_US) {
-      forgetPacketSize(address);
     }
-    targets.computeIfAbsent(address, Target::new).untilUs = agenda.nowUs() + DURATION_US;
+    long nowUs = agenda.nowUs();
+    Target target = targets.computeIfAbsent(address, Target::new);
+    target.checks.values().removeIf(askedUs -> nowUs - askedUs > SAME_CHECK_US);
+    target.hasOldSize |= target.checks.put(asker, nowUs) == null;
+    target.untilUs = nowUs + DURATION_US;
+    forgetOldSize(target);
     agenda.soon();
   }
 
-  /** The path may have changed since a large packet last tried it. */
-  private void forgetPacketSize(Address address) {
-    if (linkAt(address) instanceof Link link) {
+  /**
+   * A check is told no size that was found before it began, since the path may have changed. Which
+   * link an address leads to may show only when it answers.
+   */
+  private void forgetOldSize(Target target) {
+    if (target.hasOldSize && linkAt(target.address) instanceof Link link) {
+      target.hasOldSize = false;
       link.forgetPacketSize();
     }
   }
@@ -179,6 +192,7 @@ public final class Probes {
   }
 
   private void measure(Target target) {
+    forgetOldSize(target);
     if (linkAt(target.address) instanceof Link link
         && (!link.isFar() || (measuringBytes > 0 && link.isLively()))) {
       int bytes = link.measure();

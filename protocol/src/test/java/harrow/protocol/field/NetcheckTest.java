@@ -90,6 +90,34 @@ class NetcheckTest {
     assertThat(ana.status().peers().getFirst().packetBytes()).isEqualTo(1232);
   }
 
+  /** B2620: it was taken for the first. */
+  @Test
+  void aCheckThatFollowsAnotherAtOnceMeasuresThePathAgain() {
+    Machine ben = field.add("ben", "hq").start();
+    Machine ana = field.add("ana", "hq").start(ben);
+    check(1, ana, List.of(ben.address()));
+    assertThat(ana.status().peers().getFirst().packetBytes()).isEqualTo(1452);
+
+    field.setMtu(1280);
+    check(2, ana, List.of(ben.address()));
+
+    assertThat(ana.status().peers().getFirst().packetBytes()).isEqualTo(1232);
+  }
+
+  @Test
+  void twoChecksAtOnceDoNotKeepEachOtherFromMeasuring() {
+    Machine ben = field.add("ben", "hq").start();
+    Machine ana = field.add("ana", "hq").start(ben);
+    field.setMtu(1280);
+
+    for (int request = 0; request < 20; request++) {
+      ana.engine().probe(field.nowUs(), request % 2, ben.address());
+      field.run(100 * MS);
+    }
+
+    assertThat(ana.status().peers().getFirst().packetBytes()).isEqualTo(1232);
+  }
+
   private Machine behindAThinUplink(Machine... peers) {
     Machine ana = field.add("ana", "valley");
     ana.uplinkRate = Promised.LEAST_UPLINK_RATE;
@@ -99,11 +127,15 @@ class NetcheckTest {
     return ana;
   }
 
-  /** As the command does: probes for six seconds, and returns what was said in the last four. */
   private List<Reach> check(Machine checker, List<Address> addresses) {
+    return check(1, checker, addresses);
+  }
+
+  /** As the command does: probes for six seconds, and returns what was said in the last four. */
+  private List<Reach> check(long asker, Machine checker, List<Address> addresses) {
     List<Reach> said = new ArrayList<>();
     for (int poll = 1; poll <= 30; poll++) {
-      addresses.forEach(address -> checker.engine().probe(field.nowUs(), address));
+      addresses.forEach(address -> checker.engine().probe(field.nowUs(), asker, address));
       field.run(200 * MS);
       if (poll > 10) {
         checker.status().peers().forEach(peer -> said.add(peer.reach()));

@@ -71,7 +71,7 @@ class StatusTest {
 
     ben.kill();
     field.run(SECOND);
-    ana.engine().probe(field.nowUs(), ben.address());
+    ana.engine().probe(field.nowUs(), 1, ben.address());
     field.run(3 * SECOND);
     assertThat(reaches(ana)).containsExactly("NO_ANSWER");
   }
@@ -130,7 +130,7 @@ class StatusTest {
   @Test
   void aSilentAddressThatWasOnlyProbedIsListedOnlyWhileItIs() {
     Machine ana = field.add("ana", "here").start();
-    ana.engine().probe(field.nowUs(), field.newAddress("here"));
+    ana.engine().probe(field.nowUs(), 1, field.newAddress("here"));
     field.run(3 * SECOND);
     assertThat(reaches(ana)).containsExactly("NO_ANSWER");
     field.run(2 * SECOND);
@@ -196,7 +196,7 @@ class StatusTest {
   }
 
   private List<Status.Peer> probed(Machine machine, Address address) {
-    machine.engine().probe(field.nowUs(), address);
+    machine.engine().probe(field.nowUs(), 1, address);
     field.run(3 * SECOND);
     List<Status.Peer> peers = machine.status().peers();
     field.run(3 * SECOND);
@@ -225,7 +225,7 @@ class StatusTest {
     Machine ben = both.getLast();
     ana.revoke(ben);
     for (int i = 0; i < 20; i++) {
-      ben.engine().probe(field.nowUs(), ana.address());
+      ben.engine().probe(field.nowUs(), 1, ana.address());
       field.run(SECOND);
     }
     assertThat(reaches(ben)).containsExactly("REFUSES_US");

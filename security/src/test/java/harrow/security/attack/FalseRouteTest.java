@@ -131,7 +131,7 @@ class FalseRouteTest {
   @Test
   void aDeviceThatCallsItselfARelayIsNotUsedUnlessItWasNamed() {
     Host intruder = mesh.startRelay("intruder");
-    members.forEach(member -> intruder.engine().probe(mesh.nowUs(), member.address()));
+    members.forEach(member -> intruder.engine().probe(mesh.nowUs(), 1, member.address()));
     mesh.runFor(SECOND);
     long rejected = ben.count(Counter.FRAMES_REJECTED);
 

@@ -38,7 +38,7 @@ class DeafPeerTest {
   private static List<Reach> check(Mesh mesh, Host checker, Host other) {
     List<Reach> said = new ArrayList<>();
     for (int poll = 0; poll < 30; poll++) {
-      checker.engine().probe(mesh.nowUs(), other.address());
+      checker.engine().probe(mesh.nowUs(), 1, other.address());
       mesh.runFor(200 * MS);
       checker.status().peers().stream()
           .filter(peer -> peer.name().equals(other.name()))
