@@ -37,7 +37,10 @@ public sealed interface LoadFrame extends Frame.ForGroup {
     return Urgency.ROUTINE;
   }
 
-  /** Up to a site's head: the machine of the forwarder at that place is so busy. */
+  /**
+   * Up to a site's head: the machine of the forwarder at that place is so busy. From a hub's head
+   * to the root: its site's forwarders are, in the mean.
+   */
   record Busy(String group, long view, int place, int percent) implements LoadFrame {
     @Override
     public void write(Writer out) {
@@ -48,15 +51,17 @@ public sealed interface LoadFrame extends Frame.ForGroup {
   /**
    * To a child: the tree should be so wide. To a new parent: I was told otherwise than you assume.
    *
+   * @param byHub whether the root's site is too full to feed more than one other
    * @param shares how busy the site's forwarders are; none if all are at ease, or it is far
    */
-  record Placing(String group, long view, Fan fan, List<Share> shares) implements LoadFrame {
+  record Placing(String group, long view, Fan fan, boolean byHub, List<Share> shares)
+      implements LoadFrame {
     /** The machine of the member at that place is busy for this share of the time. */
     public record Share(int place, int percent) {}
 
     @Override
     public void write(Writer out) {
-      out.id(view).number(Codec.codeOf(fan));
+      out.id(view).number(Codec.codeOf(fan)).flag(byHub);
       out.list(shares, (share, w) -> w.number(share.place).number(share.percent));
     }
 
@@ -65,6 +70,7 @@ public sealed interface LoadFrame extends Frame.ForGroup {
           group,
           in.id(),
           in.oneOf(Fan.values()),
+          in.flag(),
           in.list(Roster.MAX_MEMBERS, r -> new Share(readPlace(r), r.upTo(100))));
     }
   }

@@ -26,8 +26,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a group's members what they need, beside the roster, to work out its ideal shape (T13): how
- * wide the root wants it, and how busy their site's forwarders are. Those tell their head, which
- * tells the site. Both outlast views, and a group whose machines are at ease sends nothing.
+ * wide the root wants it, whether by way of a {@link Hub}, and how busy their site's forwarders
+ * are. Those tell their head, which tells the site. All that outlasts views, and a group whose
+ * machines are at ease sends nothing.
  */
 public final class Balancer {
   /** A head gathers news for this long, so that loads which change together move nobody. */
@@ -40,12 +41,18 @@ public final class Balancer {
   private final Tree tree;
   private final ParentSelector selector;
   private final Heaviness heaviness;
+  private final Hub hub = new Hub();
   private final Map<String, Integer> news = new HashMap<>();
   private Roster roster = Roster.EMPTY;
   private @Nullable Shape shape;
   private List<Member> forwarders = List.of();
   private long view;
   private Fan fan = Fan.WIDE;
+  private boolean byHub;
+
+  /** What this member has told this view's root of its site, if it is the hub's head. */
+  private int toldRoot;
+
   private Loads loads = Loads.NONE;
 
   /** The same for the site from which this member hangs, if that is another. */
@@ -79,6 +86,7 @@ public final class Balancer {
     shape = newShape;
     forwarders = newShape.forwarders(fan);
     heaviness.onView();
+    toldRoot = 0;
     return chooseIn(newShape);
   }
 
@@ -102,6 +110,11 @@ public final class Balancer {
     if (station.nowUs() - spokeUs >= PERIOD_US) {
       speak(shape);
     }
+    if (tree.isRoot()) {
+      byHub = hub.isWanted(station.nowUs(), byHub, loads.mean()) && hasLatelyHadSlack();
+    } else if (toldRoot != loads.mean() && (byHub || Hub.isOfInterest(above.mean()))) {
+      speakForHub(shape);
+    }
     if (stale) {
       reconsider(shape);
     }
@@ -119,8 +132,8 @@ public final class Balancer {
    */
   private void askIfPlaced(Tree.Edge parent) {
     parent.knowsPlacing = true;
-    if (fan != Fan.WIDE || !(isInSite(parent.link) ? loads : above).equals(Loads.NONE)) {
-      new Placing(tree.group(), view, fan, List.of()).sendTo(parent.link);
+    if (fan != Fan.WIDE || byHub || !(isInSite(parent.link) ? loads : above).equals(Loads.NONE)) {
+      new Placing(tree.group(), view, fan, byHub, List.of()).sendTo(parent.link);
     }
   }
 
@@ -145,6 +158,17 @@ public final class Balancer {
     }
   }
 
+  private void speakForHub(Shape current) {
+    toldRoot = loads.mean();
+    if (current.headsHub() && tree.parentLink() instanceof Link parent) {
+      new Busy(tree.group(), view, roster.indexOf(current.me()), toldRoot).sendTo(parent);
+    }
+  }
+
+  private boolean hasLatelyHadSlack() {
+    return station.nowUs() - slackUs < Promised.HEAL_US;
+  }
+
   private @Nullable Link parentInSite() {
     return tree.parentLink() instanceof Link parent && isInSite(parent) ? parent : null;
   }
@@ -159,31 +183,37 @@ public final class Balancer {
       return;
     }
     // On a thin uplink one parent must plan and pace all the far copies (O10).
-    boolean mayMove = isInSite(child.link) || station.nowUs() - slackUs < Promised.HEAL_US;
+    boolean mayMove = isInSite(child.link) || hasLatelyHadSlack();
     Loads theirs = mayMove ? loads : Loads.NONE;
-    if (child.fan != fan || !Objects.equals(theirs, child.loads)) {
+    if (child.fan != fan || child.byHub != byHub || !Objects.equals(theirs, child.loads)) {
       child.fan = fan;
+      child.byHub = byHub;
       child.loads = theirs;
       List<Placing.Share> shares = new ArrayList<>();
       for (Member each : theirs.percents().isEmpty() ? List.<Member>of() : forwarders) {
         shares.add(new Placing.Share(roster.indexOf(each), theirs.percentOf(each)));
       }
-      new Placing(tree.group(), view, fan, shares).sendTo(child.link);
+      new Placing(tree.group(), view, fan, byHub, shares).sendTo(child.link);
     }
   }
 
   /** The frame is from a member of the view that it names. */
   public void onBusy(Link from, Busy busy) {
-    if (busy.view() != view
-        || tree.child(from) == null
-        || busy.place() >= roster.size()
-        || !isInSite(from)) {
+    if (busy.view() != view || tree.child(from) == null || busy.place() >= roster.size()) {
       return;
     }
-    if (!(parentInSite() instanceof Link parent)) {
-      news.put(roster.get(busy.place()).name(), busy.percent());
-    } else if (!parent.isFlooded()) {
-      busy.sendTo(parent);
+    Member subject = roster.get(busy.place());
+    if (!isInSite(from) && !subject.name().equals(from.name())) {
+      return;
+    }
+    if (parentInSite() instanceof Link parent) {
+      if (!parent.isFlooded()) {
+        busy.sendTo(parent);
+      }
+    } else if (Rank.sameSite(subject.rank(), tree.rank())) {
+      news.put(subject.name(), busy.percent());
+    } else {
+      hub.onWord(busy.percent());
     }
   }
 
@@ -204,6 +234,7 @@ public final class Balancer {
       }
     }
     Loads told = new Loads(percents);
+    byHub = placing.byHub();
     above = isInSite(from) ? above : told;
     adopt(shape, placing.fan(), isInSite(from) ? told : loads);
   }
@@ -234,7 +265,8 @@ public final class Balancer {
     relieved = relief != null;
     // Where all are at ease a move costs nothing, so the tree goes back to its best shape.
     loyalty = relevant.equals(Loads.NONE) ? Loyalty.NONE : loyalty;
-    ideal = relief != null ? relief : current.parent(fan, relevant, loyalty);
+    Member other = relief == null && byHub ? current.parentByHub(fan, relevant, loyalty) : relief;
+    ideal = other != null ? other : current.parent(fan, relevant, loyalty);
     return ideal;
   }
 

@@ -107,6 +107,8 @@ public final class Tree {
     /** What it has been told of the tree's shape (T13). */
     Fan fan = Fan.WIDE;
 
+    boolean byHub;
+
     /** Null if it has said that it goes by what another parent told it. */
     @Nullable Loads loads = Loads.NONE;
 

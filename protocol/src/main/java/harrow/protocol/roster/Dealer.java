@@ -3,6 +3,7 @@ package harrow.protocol.roster;
 import harrow.protocol.station.Occupancy;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongBinaryOperator;
@@ -197,6 +198,18 @@ final class Dealer {
   Member parentOfGuest(Member guest, Loyalty loyalty) {
     placeForwardersBefore(ranked.size());
     return parentOfForwarder(guest, loyalty, true).member;
+  }
+
+  /** For a guest that has come to spare its own parent, so that load counts and depth does not. */
+  Member cheapestFor(Member guest, Loyalty loyalty) {
+    placeForwardersBefore(ranked.size());
+    return Collections.min(
+            placed,
+            Comparator.comparingDouble(each ->
+                each.price
+                    * (LEAST_DRAW + draw(guest.rank(), each))
+                    * loyalty.discountFor(each.member)))
+        .member;
   }
 
   private void placeForwardersBefore(int end) {

@@ -43,6 +43,16 @@ final class Housing {
     return members.stream().allMatch(member -> member.machine().tag() == tag);
   }
 
+  /** Each that is unknown counts as one. */
+  static int machinesOf(List<Member> members) {
+    Set<Integer> tags = new HashSet<>();
+    return (int)
+        members.stream()
+            .map(member -> member.machine().tag())
+            .filter(tag -> tag == 0 || tags.add(tag))
+            .count();
+  }
+
   /** The best first. */
   List<Member> leaders() {
     return leaders;

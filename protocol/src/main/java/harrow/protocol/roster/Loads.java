@@ -28,6 +28,10 @@ public final class Loads {
     return percents.getOrDefault(member.name(), mean);
   }
 
+  public int mean() {
+    return mean;
+  }
+
   public Map<String, Integer> percents() {
     return percents;
   }

@@ -1,6 +1,7 @@
 package harrow.protocol.roster;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -34,6 +35,9 @@ public final class Shape {
   /** A head may feed other sites too, so in a narrow tree it has only so many near children. */
   private static final int NARROW_HEAD_FAN = 2;
 
+  /** A hub has so many times the machines of the root's site, so each takes on far less. */
+  private static final int HUB_FACTOR = 2;
+
   private final Roster roster;
   private final int me;
 
@@ -60,6 +64,40 @@ public final class Shape {
     return Rank.sameSite(roster.get(me - 1).rank(), root().rank())
         ? root()
         : dealer.parentOfGuest(me(), loyalty);
+  }
+
+  /**
+   * The same for a head while the root's site is too full to feed the others (T18). It then feeds
+   * only the {@link #hub}, which feeds the rest. Null if that changes nothing for this member.
+   */
+  public @Nullable Member parentByHub(Fan fan, Loads loads, Loyalty loyalty) {
+    List<Member> hub = me > 0 && isHead() && parentOfSite(fan).equals(root()) ? hub() : List.of();
+    if (hub.isEmpty()) {
+      return null;
+    }
+    return hub.getFirst().equals(me())
+        ? root()
+        : dealerOf(hub, fan, loads).cheapestFor(me(), loyalty);
+  }
+
+  public boolean headsHub() {
+    return isHead() && hub().contains(me());
+  }
+
+  /**
+   * The members of the site that has most machines, if those are far more than the root's site has
+   * and there is a third site for it to feed. It hangs from the root's site under any fan, so no
+   * loop can form.
+   */
+  private List<Member> hub() {
+    List<List<Member>> sites = bySite(roster.members());
+    List<Member> hub = Collections.max(sites, Comparator.comparingInt(Housing::machinesOf));
+    Shape head = new Shape(roster, roster.indexOf(hub.getFirst().name()));
+    return sites.size() > 2
+            && Housing.machinesOf(hub) >= HUB_FACTOR * Housing.machinesOf(sites.getFirst())
+            && Arrays.stream(Fan.values()).allMatch(fan -> head.parentOfSite(fan).equals(root()))
+        ? hub
+        : List.of();
   }
 
   /**

@@ -168,6 +168,37 @@ class DealerTest {
     }
   }
 
+  /** T18. Each head may also have heard of another fan, and may not have heard of the hub. */
+  @ParameterizedTest
+  @CsvSource({"3", "5", "12", "40"})
+  void noHubMakesALoop(int sites) {
+    Random random = new Random(1);
+    boolean anyMoved = false;
+    for (int large = 0; large < sites; large++) {
+      List<Member> members = new ArrayList<>();
+      for (Member member : Crowd.of(sites, 6)) {
+        if (members.size() < sites || member.contact().site().equals("site-" + large)) {
+          members.add(member);
+        }
+      }
+      Roster roster = Roster.of(members);
+      for (int round = 0; round < 10; round++) {
+        Map<Member, Member> parents = new HashMap<>();
+        for (int place = 1; place < roster.size(); place++) {
+          Shape shape = new Shape(roster, place);
+          Fan fan = Fan.values()[random.nextInt(Fan.values().length)];
+          Member usual = shape.parent(fan, Loads.NONE, Loyalty.NONE);
+          Member other = shape.parentByHub(fan, Loads.NONE, Loyalty.NONE);
+          anyMoved |= other != null && !other.equals(usual);
+          parents.put(shape.me(), other != null && random.nextBoolean() ? other : usual);
+        }
+
+        assertThat(roster.members()).allMatch(member -> depthOf(member, parents) < roster.size());
+      }
+    }
+    assertThat(anyMoved).isTrue();
+  }
+
   private static Roster onMachines(List<Member> members, int each) {
     List<Member> housed = new ArrayList<>();
     for (int i = 0; i < members.size(); i++) {

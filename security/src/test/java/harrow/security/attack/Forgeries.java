@@ -150,7 +150,7 @@ final class Forgeries {
             new LoadFrame.Central(GROUP, 0),
             new LoadFrame.Busy(GROUP, view, 1, 100),
             new LoadFrame.Placing(
-                GROUP, view, Fan.NARROW, List.of(new LoadFrame.Placing.Share(99, 100))),
+                GROUP, view, Fan.NARROW, true, List.of(new LoadFrame.Placing.Share(99, 100))),
             new LoadFrame.Behind(GROUP, view, 1),
             new LoadFrame.HeldBack(GROUP, view, Bottleneck.Cause.LINK, 0, 99),
             new LoadFrame.Full(GROUP),
