@@ -87,6 +87,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [Slow members, and windows that outlast them](slow-members.md)
 - [Backlogs that fed themselves](backlogs.md)
 - [Spreading a backlog](spreading-a-backlog.md)
+- [Sharing a shortfall, and a hub for a full root](sharing-a-shortfall.md)
 - [A token bucket, and repairs that passed for a queue](token-buckets.md)
 - [Ten failures of the survey](survey-failures.md)
 - [Busy parents: move the edges, and not the copies](busy-parents.md)

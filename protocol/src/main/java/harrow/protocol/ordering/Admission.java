@@ -50,6 +50,8 @@ public final class Admission {
   /** It is measured only while this member is the sequencer. */
   final Limit limit;
 
+  final Shortfall shortfall;
+
   private final Agenda agenda;
   private final Map<Priority, Sample> latest = new EnumMap<>(Priority.class);
   private long onTimeUs = Promised.FADE_US;
@@ -66,10 +68,12 @@ public final class Admission {
 
   private long overshotUs = LONG_AGO;
   private boolean isWayUpClear;
+  private boolean hasSlack;
 
   public Admission(Agenda agenda) {
     this.agenda = agenda;
     limit = new Limit(agenda);
+    shortfall = new Shortfall(agenda);
   }
 
   /** A message is on time if it takes a round trip, another for a repair, and a fade. */
@@ -102,11 +106,19 @@ public final class Admission {
     told = Math.min(told, Payload.MAX_BYTES + (long) members * Promised.LEAST_DATAGRAM_BYTES);
   }
 
-  /** An entry of that weight has been delivered. */
+  /** Whether all the view's uplinks are known to be wide (A10). */
+  void setSlack(boolean on) {
+    hasSlack = on;
+  }
+
+  /**
+   * An entry of that weight has been delivered. Where uplinks are wide, a low limit is a moment's
+   * backlog, in which the busiest sender must not lose the share that it has earned (O21).
+   */
   void onEntry(int weight, boolean isOwn) {
     recent += weight;
     own += isOwn ? weight : 0;
-    double remembered = Math.min(2 * told, EARNED_ROOM);
+    double remembered = hasSlack ? EARNED_ROOM : Math.min(2 * told, EARNED_ROOM);
     if (recent > remembered) {
       own *= remembered / recent;
       recent = remembered;

@@ -25,6 +25,7 @@ final class Flow {
   private final boolean isSequencer;
   private final Admission admission;
   private final Limit limit;
+  private final Shortfall shortfall;
   private final Window window;
   private final Rounds rounds;
   private final Spreader spreader;
@@ -64,6 +65,7 @@ final class Flow {
     upward = new Upward(station.agenda);
     admission = context.admission();
     limit = admission.limit;
+    shortfall = admission.shortfall;
     window = new Window(context, parts, followers, backpressure);
     rounds = new Rounds(station, backpressure);
     emptiedUs = station.nowUs();
@@ -75,6 +77,7 @@ final class Flow {
   /** The view has been installed, after that one. */
   void begin(Flow old, boolean hasNewSites) {
     followsAFlush = old.log.weight() >= Log.BATCH_WEIGHT;
+    shortfall.onView();
     window.follow(old.window, hasNewSites, numbering != null);
     if (hasNewSites && !hasWord && !window.isLocal()) {
       admission.doubt();
@@ -126,6 +129,7 @@ final class Flow {
 
   /** Without a parent, what waits to go up is dropped. */
   void sendUp(@Nullable Link parent, boolean hurried) {
+    admission.setSlack(stability.hasSlack());
     admission.setWayUpClear(!backpressure.isWayUpFull(parent));
     if (upward.send(view, parent, hurried)) {
       onSlowed();
@@ -153,9 +157,10 @@ final class Flow {
     } else {
       numbering.priorities.onRoom();
     }
+    long most = Math.min(limit.weight(), shareOfShortfall(numbering, spanUs));
     long before = log.carried();
     if ((!hurried && !window.isLocal() && rounds.holdsBack(numbering, spanUs))
-        || !numbering.poll(limit.weight(), limit.bulkWeight(), appetite)) {
+        || !numbering.poll(most, Math.min(most, limit.bulkWeight()), appetite)) {
       emptiedUs = station.nowUs();
       if (log.carried() > before) {
         rounds.onEnded();
@@ -173,12 +178,22 @@ final class Flow {
     }
     if (log.carried() > before) {
       window.onNumbered(log.carried() - before);
+      shortfall.onNumbered(log.carried() - before, log.carried());
       if (drawsOnShare) {
         backpressure.onShareUsed((int) (log.carried() - before));
       }
     }
     onLimit(limit.forSenders(numbering.waitingWeight()));
     return true;
+  }
+
+  /** O21: what processors cannot carry is shared among groups, and among this one's senders. */
+  private long shareOfShortfall(Sequencer sequencer, long spanUs) {
+    boolean ofProcessors =
+        limit.isAmple() && (station.agenda.isTimeDear() || backpressure.hasPressedChild());
+    shortfall.onAcknowledged(log.acknowledgedWeight(), spanUs, ofProcessors);
+    sequencer.setHeedsAge(ofProcessors && station.nowUs() - emptiedUs > Promised.FADE_US);
+    return shortfall.limit(sequencer.waitingWeight());
   }
 
   private boolean isOwedAShare(Sequencer sequencer) {

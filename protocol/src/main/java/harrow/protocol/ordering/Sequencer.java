@@ -7,6 +7,8 @@ import harrow.protocol.api.Priority;
 import harrow.protocol.frame.Entry;
 import harrow.protocol.station.Agenda;
 import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -16,7 +18,8 @@ import java.util.Map;
  * Numbers a view's messages, as far as the {@link Limit} allows (O2, O8).
  *
  * <p>Messages that wait here are numbered by {@link PriorityTurns priority}, and each lane's by
- * their counters. The lanes of one priority take turns.
+ * their counters. The lanes of one priority take turns. Turns alone leave all of a backlog to the
+ * busiest sender, so where it is one of processors most go to the oldest message (O21).
  */
 final class Sequencer {
   private static final int MAX_BACKLOG_WEIGHT = 4 << 20;
@@ -32,6 +35,13 @@ final class Sequencer {
 
   private static final int MOST_PIECES = Payload.MAX_BYTES / Envelopes.PIECE_BYTES;
 
+  /**
+   * The oldest get so many bytes for each that goes by turns, which still lets all past a flood.
+   */
+  private static final int PARTS_BY_AGE = 3;
+
+  private record Waiting(Entry entry, long arrival) {}
+
   private record Id(int lane, long counter) {}
 
   final PriorityTurns priorities;
@@ -42,7 +52,11 @@ final class Sequencer {
   private final long[] lastInLine;
 
   private final long[] lastNumbered;
-  private final Map<Id, Entry> waiting = new HashMap<>();
+  private final Map<Id, Waiting> waiting = new HashMap<>();
+  private long arrivals;
+
+  /** For each lane that has a turn: the place of its next entry among those. */
+  private final long[] nextArrival;
 
   /** The lanes whose next entry is here. */
   private final Map<Priority, ArrayDeque<Integer>> turns = new EnumMap<>(Priority.class);
@@ -55,11 +69,22 @@ final class Sequencer {
 
   private final int[] turnWeight = new int[Priority.values().length];
 
+  /** For each priority: the weight that is owed to the oldest, and whether this turn is theirs. */
+  private final int[] owedByAge = new int[Priority.values().length];
+
+  private final boolean[] isTurnByAge = new boolean[Priority.values().length];
+  private boolean heedsAge;
+
   Sequencer(Agenda agenda, Log log, int members) {
     this.log = log;
     priorities = new PriorityTurns(agenda, this::readyWeight);
     lastInLine = new long[members * Entry.LANES_EACH];
     lastNumbered = new long[members * Entry.LANES_EACH];
+    nextArrival = new long[members * Entry.LANES_EACH];
+  }
+
+  void setHeedsAge(boolean on) {
+    heedsAge = on;
   }
 
   static int reserve(Entry entry) {
@@ -76,12 +101,15 @@ final class Sequencer {
     boolean fits =
         waitingWeight() < (next ? MAX_WAITING_WEIGHT : MAX_BACKLOG_WEIGHT)
             || weights.getOrDefault(entry.priority(), 0) < reserve(entry);
-    if (fits && waiting.putIfAbsent(new Id(lane, entry.counter()), entry) == null) {
+    if (fits
+        && waiting.putIfAbsent(new Id(lane, entry.counter()), new Waiting(entry, arrivals++))
+            == null) {
       weights.merge(entry.priority(), entry.weight(), Integer::sum);
     }
     while (waiting.containsKey(new Id(lane, lastInLine[lane] + 1))) {
       if (lastInLine[lane]++ == lastNumbered[lane]) {
         turns.computeIfAbsent(entry.priority(), _ -> new ArrayDeque<>()).add(lane);
+        noteNext(lane);
       }
     }
   }
@@ -129,12 +157,23 @@ final class Sequencer {
   /** Numbers one entry of that priority, and returns its weight. */
   private int numberNext(Priority priority) {
     ArrayDeque<Integer> lanes = requireNonNull(turns.get(priority));
+    int rank = priority.ordinal();
+    if (turnWeight[rank] == 0) {
+      isTurnByAge[rank] = heedsAge && owedByAge[rank] > 0;
+      if (isTurnByAge[rank]) {
+        putOldestFirst(lanes);
+      }
+    }
     int lane = lanes.remove();
-    Entry next = requireNonNull(waiting.remove(new Id(lane, ++lastNumbered[lane])));
+    Entry next = requireNonNull(waiting.remove(new Id(lane, ++lastNumbered[lane]))).entry;
+    int earned = isTurnByAge[rank] ? -next.weight() : PARTS_BY_AGE * next.weight();
+    owedByAge[rank] = heedsAge ? owedByAge[rank] + earned : 0;
     weights.merge(priority, -next.weight(), Integer::sum);
     log.append(next);
     boolean more = lastNumbered[lane] < lastInLine[lane];
-    int rank = priority.ordinal();
+    if (more) {
+      noteNext(lane);
+    }
     streak[rank] = Envelopes.seemsUnfinished(next) ? (streak[rank] + 1) % MOST_PIECES : 0;
     turnWeight[rank] += next.weight();
     if (more && (streak[rank] > 0 || turnWeight[rank] < Log.BATCH_WEIGHT)) {
@@ -148,6 +187,16 @@ final class Sequencer {
       }
     }
     return next.weight();
+  }
+
+  private void noteNext(int lane) {
+    nextArrival[lane] = requireNonNull(waiting.get(new Id(lane, lastNumbered[lane] + 1))).arrival;
+  }
+
+  private void putOldestFirst(ArrayDeque<Integer> lanes) {
+    Integer oldest = Collections.min(lanes, Comparator.comparingLong(lane -> nextArrival[lane]));
+    lanes.remove(oldest);
+    lanes.addFirst(oldest);
   }
 
   private int readyWeight(Priority priority) {
@@ -164,8 +213,8 @@ final class Sequencer {
 
   /** Drops those that wait for an earlier one, which could otherwise keep it out for ever. */
   void dropEarly() {
-    for (Iterator<Entry> each = waiting.values().iterator(); each.hasNext(); ) {
-      Entry entry = each.next();
+    for (Iterator<Waiting> each = waiting.values().iterator(); each.hasNext(); ) {
+      Entry entry = each.next().entry;
       if (entry.counter() > lastInLine[entry.lane()]) {
         each.remove();
         weights.merge(entry.priority(), -entry.weight(), Integer::sum);

@@ -56,6 +56,22 @@ class AdmissionTest {
     assertThat(admission.admits(PERISHABLE, 0, 6000)).isFalse();
   }
 
+  /** O21: for a moment the limit is low, and only others' messages are numbered. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onWideUplinksAShareOutlastsALowLimit(boolean slack) {
+    admission.setSlack(slack);
+    admission.onEntry(100_000, true);
+
+    admission.onLimit(5000);
+    for (int i = 0; i < 250; i++) {
+      admission.onEntry(400, false);
+    }
+    admission.onLimit(80_000);
+
+    assertThat(admission.admits(PERISHABLE, 0, 10_000)).isEqualTo(slack);
+  }
+
   /** Its share is 100 bytes, so one message of 400 must last it four times its delay. */
   @Test
   void aShareOfLessThanAMessageMakesItsSenderPause() {
