@@ -36,6 +36,7 @@ final class Broker {
   private final KeptCursors cursors;
   private final Refill refill;
   private final NodePulse pulse;
+  private final Consumer<String> catchUp;
   private final StandingValues standing = new StandingValues();
   private final Guesses guesses = new Guesses();
   private final Map<String, Connection> connections = new HashMap<>();
@@ -56,6 +57,7 @@ final class Broker {
     this.cursors = new KeptCursors(groups, lanes, sessions);
     this.used = new Rejoins(groups, lanes, cursors, this::log);
     this.refill = new Refill(groups, sessions, clock);
+    this.catchUp = groups::catchUp;
     this.pulse = new NodePulse(groups, this::onSilence);
   }
 
@@ -175,8 +177,9 @@ final class Broker {
     sessions.offer(Notices.refusal(clientId, topic, reason));
   }
 
-  List<Publication> retained(String filter) {
-    return Stream.concat(local.retained(filter, nowMs()), deliveries.retained(filter)).toList();
+  List<Publication> retained(Session session, String filter) {
+    return Stream.concat(local.retained(filter, nowMs()), deliveries.retainedFor(session, filter))
+        .toList();
   }
 
   void on(Event event) {
@@ -188,7 +191,12 @@ final class Broker {
         var _ = publishHere(Notices.view(view));
         lanes.of(view.group()).onView(view);
       }
-      case Event.Gap gap -> onGap(gap);
+      case Event.Gap gap -> {
+        if (gap.reason().equals("merge")) {
+          deliveries.onMerge(gap.group(), () -> catchUp.accept(gap.group()));
+        }
+        onGap(gap);
+      }
       case Event.Forgery forgery -> {
         log(forgery.from().name() + " disowns a message in " + forgery.group());
         var _ = publishHere(Notices.forgery(forgery));

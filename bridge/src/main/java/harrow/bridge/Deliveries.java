@@ -6,6 +6,8 @@ import harrow.client.Repeats;
 import harrow.client.Stamp;
 import harrow.client.StoreEvent;
 import harrow.client.Value;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -23,6 +25,7 @@ final class Deliveries {
   private final LongSupplier clock;
   private final Consumer<String> log;
   private final Map<String, Mirror> mirrors = new TreeMap<>();
+  private final Map<String, Heal> heals = new TreeMap<>();
   private final Repeats repeats = new Repeats();
   private final Duplicates duplicates = new Duplicates();
   private long sweepAtMs = Long.MIN_VALUE;
@@ -42,8 +45,33 @@ final class Deliveries {
     this.log = log;
   }
 
-  Stream<Publication> retained(String filter) {
-    return mirrors.values().stream().flatMap(mirror -> mirror.matching(filter).stream());
+  /** For a new subscription. It is given those of a group that has just healed later. */
+  Stream<Publication> retainedFor(Session session, String filter) {
+    List<Publication> now = new ArrayList<>();
+    mirrors.forEach((group, mirror) -> {
+      if (!(heals.get(group) instanceof Heal heal
+          && Topics.needs(filter, group)
+          && mirror.hasCaughtUp()
+          && heal.holds(session, filter, clock.getAsLong()))) {
+        now.addAll(mirror.matching(filter));
+      }
+    });
+    return now.stream();
+  }
+
+  /** Members have come from another side, whose values the node has yet to fetch. */
+  void onMerge(String group, Runnable askNode) {
+    heals.computeIfAbsent(group, _ -> new Heal(askNode)).onMerge();
+  }
+
+  private void serveHeld() {
+    heals.forEach((group, heal) ->
+        heal.advance(
+            clock.getAsLong(),
+            sessions::contains,
+            (session, filters) ->
+                session.offerRetained(filter ->
+                    filters.contains(filter) ? mirror(group).matching(filter) : List.of())));
   }
 
   void onMessage(Event.Message message) {
@@ -121,16 +149,21 @@ final class Deliveries {
   private void catchUp(String group) {
     if (mirror(group).catchUp(lanes.undeliveredValues())) {
       sessions.all().forEach(session -> session.offerRetained(mirror(group)::matching));
+    } else if (heals.get(group) instanceof Heal heal) {
+      heal.onAnswer(clock.getAsLong() + (mirror(group).holdsAnyBack() ? Mirror.LIVE_WITHIN_MS : 0));
+      serveHeld();
     }
   }
 
   /** The node tells every value again when the group is next joined. */
   void onLeft(String group) {
     mirrors.remove(group);
+    heals.remove(group);
   }
 
   void tick() {
     mirrors.values().forEach(mirror -> mirror.announce(lanes::undeliveredValues));
+    serveHeld();
     if (clock.getAsLong() >= sweepAtMs) {
       sweepAtMs = clock.getAsLong() + SWEEP_MS;
       mirrors.values().forEach(Mirror::sweep);

@@ -44,6 +44,9 @@ interface Groups {
    */
   void follow(String group, String after);
 
+  /** Has the group's watch say again when it has caught up, with the present view. */
+  void catchUp(String group);
+
   /** Tells the stamp once the value is on the node's disk, which is before any confirmation. */
   CompletableFuture<Outcome> put(Put put, Consumer<Stamp> stored);
 

@@ -88,6 +88,15 @@ final class Mirror {
     return true;
   }
 
+  boolean hasCaughtUp() {
+    return caughtUp;
+  }
+
+  /** Whether some values wait for the live messages that may lead up to them. */
+  boolean holdsAnyBack() {
+    return !early.isEmpty();
+  }
+
   void onStored(Value value) {
     if (!beats(value.stamp(), current(value.key()))) {
       return;

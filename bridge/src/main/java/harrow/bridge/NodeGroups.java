@@ -190,6 +190,11 @@ final class NodeGroups implements Groups {
   }
 
   @Override
+  public void catchUp(String group) {
+    client().store().catchUp(group);
+  }
+
+  @Override
   public CompletableFuture<Outcome> put(Put put, Consumer<Stamp> stored) {
     return client()
         .store()

@@ -117,6 +117,10 @@ final class Sessions {
     return all;
   }
 
+  boolean contains(Session session) {
+    return session.equals(byClient.get(session.clientId));
+  }
+
   void offer(Publication publication) {
     all().forEach(session -> session.offer(publication));
   }

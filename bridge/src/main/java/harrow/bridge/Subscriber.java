@@ -123,7 +123,7 @@ final class Subscriber {
             MqttMessageIdVariableHeader.from(packetId),
             new MqttSubAckPayload(codes)));
     for (MqttTopicSubscription one : toCatchUp) {
-      session.sendRetained(broker.retained(one.topicFilter()), one.option().qos().value());
+      session.sendRetained(broker.retained(session, one.topicFilter()), one.option().qos().value());
     }
   }
 

@@ -3,6 +3,7 @@ package harrow.bridge;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harrow.client.Event;
 import harrow.client.Outcome;
 import harrow.client.Payload;
 import harrow.client.Stamp;
@@ -52,7 +53,9 @@ class RetainedTest extends Rig {
   }
 
   private List<String> served() {
-    return broker.retained("g/#").stream().map(each -> new String(each.body(), UTF_8)).toList();
+    return broker.retained(null, "g/#").stream()
+        .map(each -> new String(each.body(), UTF_8))
+        .toList();
   }
 
   private void assertHeard(String... bodies) {
@@ -187,6 +190,58 @@ class RetainedTest extends Rig {
     assertThat(heard()).isEqualTo(packet("31", string("g/x") + hex("fresh")));
   }
 
+  /** B2204. */
+  @Test
+  void norAfterAHealUntilItHasTheOtherSidesValues() {
+    live(value(1, "stale"));
+    heal();
+    assertThat(connect(CONNECT_3 + subscribe("g/#"))).isEqualTo(ACCEPTED + "9003000100");
+    stored(value(2, "fresh"));
+    broker.on(new StoreEvent.CaughtUp("g"));
+    pass(Mirror.LIVE_WITHIN_MS);
+
+    assertThat(heard()).isEqualTo(publish("g/x", "fresh") + retained("fresh"));
+    assertThat(connect(CONNECT_3 + subscribe("g/#"))).endsWith(retained("fresh"));
+    assertThat(catchUps).isOne();
+  }
+
+  @Test
+  void aSubscriptionWaitsForEachHealBeforeItAndNoOther() {
+    live(value(1, "4.2"));
+    heal();
+    connect(CONNECT_3 + subscribe("g/#"));
+    var first = channel;
+    heal();
+    connect(ANONYMOUS + subscribe("g/#"));
+
+    broker.on(new StoreEvent.CaughtUp("g"));
+    assertThat(heard(first)).isEqualTo(retained("4.2"));
+    assertThat(heard()).isEmpty();
+
+    broker.on(new StoreEvent.CaughtUp("g"));
+    assertThat(heard(first)).isEmpty();
+    assertThat(heard()).isEqualTo(retained("4.2"));
+  }
+
+  @Test
+  void aMemberThatGivesNothingHoldsItUpForOnlySoLong() {
+    live(value(1, "4.2"));
+    heal();
+    connect(CONNECT_3 + subscribe("g/#"));
+    pass(Heal.PATIENCE_MS - 1);
+    assertThat(heard()).isEmpty();
+    pass(1);
+    assertThat(heard()).isEqualTo(retained("4.2"));
+  }
+
+  private void heal() {
+    broker.on(new Event.Gap("g", "v", "merge", List.of("b")));
+  }
+
+  private static String retained(String body) {
+    return packet("31", string("g/x") + hex(body));
+  }
+
   @Test
   void aValueThatWasHeardMeanwhileIsNotLeftStandingIfItWasCleared() {
     loseTheNode();
@@ -237,8 +292,8 @@ class RetainedTest extends Rig {
   @CsvSource({"g/x, 1", "river, 0", "h/x, 0", "g/+, 0", "$harrow/views/g, 0"})
   void anotherProgramsValueIsRetainedIfItsKeyIsATopicOfItsGroup(String key, int served) {
     live(new Value("g", key, new Stamp("1"), "b", false, new Payload.Text("1"), Optional.empty()));
-    assertThat(broker.retained("#")).hasSize(served);
-    assertThat(broker.retained("$harrow/#")).hasSize(1);
+    assertThat(broker.retained(null, "#")).hasSize(served);
+    assertThat(broker.retained(null, "$harrow/#")).hasSize(1);
   }
 
   @Test

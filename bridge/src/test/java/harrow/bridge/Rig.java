@@ -88,6 +88,7 @@ class Rig implements Groups {
   CompletableFuture<Boolean> diskAnswers = CompletableFuture.completedFuture(true);
   Optional<String> logFailure = Optional.empty();
   boolean isCrowded;
+  int catchUps;
   long nowMs;
   EmbeddedChannel channel;
 
@@ -295,6 +296,11 @@ class Rig implements Groups {
   @Override
   public void follow(String group, String after) {
     followed.put(group, after);
+  }
+
+  @Override
+  public void catchUp(String group) {
+    catchUps++;
   }
 
   @Override

@@ -220,9 +220,17 @@ final class Session {
     return stored;
   }
 
-  synchronized void watch(String group) {
+  void watch(String group) {
+    watch(group, Wire.request("watch"));
+  }
+
+  void catchUp(String group) {
+    watch(group, Wire.request("watch").put("again", true));
+  }
+
+  private synchronized void watch(String group, ObjectNode request) {
     if (store.watches(group) && memberships.find(group) != null) {
-      connection.write(Wire.request("watch").put("group", group));
+      connection.write(request.put("group", group));
     }
   }
 

@@ -74,6 +74,14 @@ public final class Store {
   }
 
   /**
+   * Has the group's watcher told {@link StoreEvent.CaughtUp} once more, when the node has all that
+   * its present view holds, as after a heal. No snapshot comes.
+   */
+  public void catchUp(String group) {
+    session.get().catchUp(group);
+  }
+
+  /**
    * Tells of the live values in groups that are not watched, on the listener's thread. Otherwise
    * those reach the client's listener as plain messages, without their keys.
    */

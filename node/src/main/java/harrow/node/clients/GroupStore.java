@@ -126,7 +126,11 @@ final class GroupStore {
     watches.values().forEach(Watch::onChanged);
   }
 
-  void watch(Session session) {
+  void watch(Session session, boolean again) {
+    if (again && watches.get(session) instanceof Watch running) {
+      running.catchUpAgain();
+      return;
+    }
     if (watches.remove(session) instanceof Watch earlier) {
       earlier.end();
     }

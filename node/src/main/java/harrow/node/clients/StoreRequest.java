@@ -48,7 +48,12 @@ public sealed interface StoreRequest
     }
   }
 
-  record Watch(String group) implements StoreRequest {}
+  /** With {@code again}, a running watch goes on, and catches up with the present view. */
+  record Watch(String group, boolean again) implements StoreRequest {
+    public Watch(String group) {
+      this(group, false);
+    }
+  }
 
   /** With {@code evenUnsaved}, the node holds it in memory for as long as its disk is full. */
   record Claim(String group, String ref, String name, @Nullable Will will, boolean evenUnsaved)

@@ -46,11 +46,11 @@ final class StoreRequests {
           desk.engage(group).kept.acknowledge(session, ack);
         }
       }
-      case StoreRequest.Watch _ -> {
+      case StoreRequest.Watch watch -> {
         if (desk.switchboard.barTo(group) instanceof String bar) {
           session.tell(new Notice.FromStore(group, new StoreNotice.WatchFailed(bar)));
         } else if (desk.switchboard.holds(session, group)) {
-          desk.engage(group).watch(session);
+          desk.engage(group).watch(session, watch.again());
         } else {
           session.tell(
               new Notice.FromStore(

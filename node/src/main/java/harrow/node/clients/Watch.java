@@ -10,7 +10,10 @@ final class Watch extends PageFeed<Replica.Page> {
   private final Session session;
   private long cursor;
   private long barrier;
-  private boolean isOwnMembership;
+
+  /** Whether the page that is being read can show that the client has caught up. */
+  private boolean isOfPresentWait;
+
   private boolean inSnapshot = true;
   private boolean caughtUp;
   private boolean failed;
@@ -21,6 +24,15 @@ final class Watch extends PageFeed<Replica.Page> {
     this.session = session;
     session.setAwaited(this, true);
     tell(Mark.SNAPSHOT_BEGIN);
+  }
+
+  void catchUpAgain() {
+    barrier = 0;
+    isOfPresentWait = false;
+    caughtUp = false;
+    failed = false;
+    session.setAwaited(this, true);
+    onChanged();
   }
 
   void end() {
@@ -37,7 +49,7 @@ final class Watch extends PageFeed<Replica.Page> {
   Function<Replica, Replica.Page> nextPage(long maxBytes) {
     long after = cursor;
     // That an earlier membership had caught up says nothing of the one that this client will have.
-    isOwnMembership = !desk.switchboard.awaitsMembership(session, group);
+    isOfPresentWait = !desk.switchboard.awaitsMembership(session, group);
     long awaited = barrier;
     return replica -> replica.read(after, maxBytes, awaited);
   }
@@ -56,7 +68,7 @@ final class Watch extends PageFeed<Replica.Page> {
           .forEach(loser -> tell(new StoreNotice.Conflict(loser, value.record().stamp())));
     }
     cursor = page.cursor();
-    barrier = isOwnMembership ? page.barrier() : 0;
+    barrier = isOfPresentWait ? page.barrier() : 0;
     if (!page.last()) {
       return true;
     }
@@ -66,7 +78,7 @@ final class Watch extends PageFeed<Replica.Page> {
     }
     if (page.failure() instanceof String reason) {
       onFailure(reason);
-    } else if (isOwnMembership && page.caughtUp() && !caughtUp) {
+    } else if (isOfPresentWait && page.caughtUp() && !caughtUp) {
       caughtUp = true;
       failed = false;
       session.setAwaited(this, false);

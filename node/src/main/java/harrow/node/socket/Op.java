@@ -22,7 +22,7 @@ enum Op {
           + " keep_s key once upload name bytes sha256"),
   PUT(
       "group key text data clear expiry_s claim stamp date_ms after hold_ms min_members priority view"),
-  WATCH("group"),
+  WATCH("group again"),
   CLAIM("group name text data key clear expiry_s priority even_unsaved"),
   RELEASE("group name fire"),
   LOG("group"),

@@ -135,7 +135,7 @@ public final class RequestParser {
       case BELONGS -> new Request.AskBelongs(group(), ref());
       case LEAVE -> new Request.Leave(group());
       case PUT -> new Request.ForStore(new StoreParser(this).put());
-      case WATCH -> new Request.ForStore(new StoreRequest.Watch(group()));
+      case WATCH -> new Request.ForStore(new StoreRequest.Watch(group(), flag("again")));
       case CLAIM -> new Request.ForStore(new StoreParser(this).claim());
       case RELEASE -> new Request.ForStore(new StoreParser(this).release());
       case STATUS ->

@@ -110,6 +110,28 @@ class StoreFleetTest {
   }
 
   @Test
+  void aWatchCatchesUpAgainAfterAHealWithoutASecondSnapshot() {
+    List<Client> clients = join(0, 1);
+    Client watcher = clients.getFirst().ask(new Request.ForStore(new StoreRequest.Watch(GROUP)));
+    pass(3);
+    net.cutOff.add(nodes.get(1));
+    watcher.awaitMembers(1);
+    var send = new Request.Send(GROUP, "1", new Payload(new byte[1], false));
+    Draft draft = new Draft("road", send.payload(), false, Draft.FOR_EVER);
+    clients.getLast().ask(new Request.ForStore(new StoreRequest.Put(send, draft, "", null, null)));
+    pass(3);
+    net.cutOff.clear();
+    watcher.awaitMembers(2);
+
+    watcher.ask(new Request.ForStore(new StoreRequest.Watch(GROUP, true)));
+    pass(3);
+
+    assertThat(watcher.all(Notice.FromStore.class))
+        .map(told -> told.notice() instanceof StoreNotice.Mark mark ? mark.name() : "value")
+        .containsExactly("SNAPSHOT_BEGIN", "SNAPSHOT_END", "CAUGHT_UP", "value", "CAUGHT_UP");
+  }
+
+  @Test
   void aDetourThatHasEndedHoldsUpNobody() {
     List<Client> clients = join(1, 2, 3, 4);
     Client author = clients.getLast();

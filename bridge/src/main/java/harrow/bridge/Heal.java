@@ -1,0 +1,82 @@
+package harrow.bridge;
+
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+
+/**
+ * Holds one group's retained messages back from new subscriptions after a heal, until the node has
+ * the other side's values. Each waits for the heals before it, and for no later one.
+ */
+final class Heal {
+  /** A member that gives nothing must not keep all values from them. Later ones still follow. */
+  static final long PATIENCE_MS = 60_000;
+
+  private static final long NEVER = Long.MAX_VALUE;
+
+  private final Runnable askNode;
+
+  /** The filters that await the node's present answer, and those that await its next. */
+  private Map<Session, Set<String>> waiting = new LinkedHashMap<>();
+
+  private Map<Session, Set<String>> later = new LinkedHashMap<>();
+
+  private boolean isUnasked;
+  private long dueMs = NEVER;
+
+  Heal(Runnable askNode) {
+    this.askNode = askNode;
+  }
+
+  void onMerge() {
+    isUnasked = true;
+  }
+
+  /** Returns whether that subscription is to be served later. */
+  boolean holds(Session session, String filter, long nowMs) {
+    if (isUnasked && dueMs == NEVER) {
+      ask(nowMs);
+    }
+    if (dueMs != NEVER) {
+      (isUnasked ? later : waiting)
+          .computeIfAbsent(session, _ -> new LinkedHashSet<>())
+          .add(filter);
+    }
+    return dueMs != NEVER;
+  }
+
+  private void ask(long nowMs) {
+    isUnasked = false;
+    dueMs = nowMs + PATIENCE_MS;
+    askNode.run();
+  }
+
+  /** The node has told all that it can, which subscribers may be given at that time. */
+  void onAnswer(long atMs) {
+    dueMs = dueMs == NEVER ? NEVER : Math.min(dueMs, atMs);
+  }
+
+  /** Serves those whose wait is over, and forgets those that have ended. */
+  void advance(long nowMs, Predicate<Session> exists, BiConsumer<Session, Set<String>> serve) {
+    prune(waiting, exists);
+    prune(later, exists);
+    if (nowMs >= dueMs) {
+      Map<Session, Set<String>> due = waiting;
+      waiting = later;
+      later = new LinkedHashMap<>();
+      dueMs = NEVER;
+      if (!waiting.isEmpty()) {
+        ask(nowMs);
+      }
+      due.forEach(serve);
+    }
+  }
+
+  private static void prune(Map<Session, Set<String>> filters, Predicate<Session> exists) {
+    filters.keySet().removeIf(exists.negate());
+    filters.forEach((session, all) -> all.removeIf(filter -> !session.subscriptions.has(filter)));
+  }
+}
