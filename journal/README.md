@@ -1045,3 +1045,5 @@ Their pages were written while they were open.
 - [B2684](bugs/B2684-a-cut-site-stops-a-busy-group.md): a site that was cut off stopped a busy group until the verdict
 - [B2685](bugs/B2685-a-starved-root-makes-a-crash-late.md): a starved root took two views over one crash, and missed the deadline
 - [B2686](bugs/B2686-a-search-gives-up-on-a-starved-member.md): a search gave up on a starved member before its next cycle
+- [B2603](bugs/B2603-paused-node-taken-for-a-hung-disk.md): the bridge took a node that stood still for a hung disk
+- [B2604](bugs/B2604-hung-disk-and-a-new-view-stop-the-bridge.md): a hung disk and a change of view stopped a bridge's plain publications

@@ -29,6 +29,9 @@ interface Groups {
   /** Completes when the node answers, or is known to be gone. */
   CompletableFuture<?> ping();
 
+  /** Whether the node says that its disk is not answering. It is false if the node is gone. */
+  CompletableFuture<Boolean> diskHangs(String group);
+
   /** How long the operator wants publications of QoS 1 to be kept, if at all. */
   Optional<Duration> keepFor();
 

@@ -33,7 +33,7 @@ final class Lane {
   /** How a node's refusal begins if the view that a send was for has ended. */
   private static final String VIEW_ENDED = "it was only for view";
 
-  /** How long a plain publication waits for a window that the disk keeps full. */
+  /** After so long at the node, a publication may be waiting for a disk that hangs. */
   private static final long PLAIN_WAIT_MS = 5000;
 
   private static final Verdict NO_DISK = Verdict.failure("the node's disk is not answering");
@@ -47,6 +47,7 @@ final class Lane {
   private final LongSupplier clock;
   private final Runnable whenRoom;
   private final OwnKept kept;
+  private final DiskPulse disk;
   private final FairQueue<Outgoing> waiting = new FairQueue<>();
 
   /** These three are by number. A publication is numbered as it first leaves. */
@@ -81,6 +82,7 @@ final class Lane {
     this.window = window;
     this.clock = clock;
     this.whenRoom = whenRoom;
+    this.disk = new DiskPulse(groups, group, clock);
   }
 
   CompletableFuture<Verdict> join() {
@@ -122,13 +124,14 @@ final class Lane {
         .forEach(verdict -> verdict.complete(failure));
   }
 
-  /** Fails that client's publications if the first of them has long awaited the disk. */
+  /** Fails that client's publications if the first of them has long awaited a disk that hangs. */
   void giveUpOnDisk(String clientId) {
     NavigableMap<Long, Outgoing> left = new TreeMap<>(toResend);
     undelivered.forEach((number, copy) -> left.put(number, copy.outgoing()));
     left.values().removeIf(each -> !each.clientId.equals(clientId) || each.verdict.isDone());
     if (!left.isEmpty()
-        && left.firstEntry().getValue().hasAwaitedDisk(Outgoing.DISK_MS, clock.getAsLong())) {
+        && left.firstEntry().getValue().hasAwaitedDisk(Outgoing.DISK_MS, clock.getAsLong())
+        && disk.hangs()) {
       Stream.concat(waiting.copy().stream(), left.values().stream())
           .filter(each -> each.clientId.equals(clientId))
           .forEach(each -> each.verdict.complete(NO_DISK));
@@ -240,15 +243,28 @@ final class Lane {
   }
 
   /**
-   * A node gives up what awaits a hung disk once a plain send is behind it. So if such requests
-   * fill the window, one plain publication goes beyond it, and those that wait ahead of it fail.
+   * A node gives up what awaits a hung disk once a plain send is behind it. So if it has none, one
+   * plain publication goes, whatever the window or an ended view's put, and those ahead of it fail.
    */
   private void passHungDisk() {
-    if (advancing || !isFullForDisk() || waiting.copy().stream().noneMatch(this::isPlain)) {
+    if (advancing
+        || paused
+        || !isStuckAtDisk()
+        || Stream.concat(toResend.values().stream(), waiting.copy().stream())
+            .noneMatch(this::isPlain)
+        || !disk.hangs()) {
       return;
     }
     advancing = true;
     try {
+      while (view != null && toResend.firstEntry() instanceof Map.Entry<Long, Outgoing> again) {
+        if (isPlain(again.getValue())) {
+          var _ = sendAgain(again, view);
+          return;
+        }
+        toResend.remove(again.getKey());
+        again.getValue().verdict.complete(NO_DISK);
+      }
       while (view != null && !waiting.isEmpty()) {
         Outgoing next = waiting.remove();
         if (isPlain(next)) {
@@ -266,13 +282,12 @@ final class Lane {
     return !outgoing.verdict.isDone() && !outgoing.needsDisk(groups);
   }
 
-  private boolean isFullForDisk() {
-    long nowMs = clock.getAsLong();
-    return !paused
-        && toResend.isEmpty()
-        && !undelivered.isEmpty()
-        && undelivered.firstEntry().getValue().outgoing().hasAwaitedDisk(PLAIN_WAIT_MS, nowMs)
-        && undelivered.values().stream().allMatch(copy -> copy.outgoing().needsDisk(groups));
+  private boolean isStuckAtDisk() {
+    long sinceMs = clock.getAsLong() - PLAIN_WAIT_MS;
+    return undelivered.values().stream().allMatch(copy -> copy.outgoing().needsDisk(groups))
+        && Stream.concat(
+                undelivered.values().stream().map(Copy::outgoing), toResend.values().stream())
+            .anyMatch(each -> each.needsDisk(groups) && each.wasAttemptedBy(sinceMs));
   }
 
   /** Only the outermost call works, or a long queue of refusals would overflow the stack. */
@@ -286,16 +301,25 @@ final class Lane {
         var again = toResend.firstEntry();
         if (again == null && !waiting.isEmpty()) {
           sendFirst(waiting.remove(), view);
-        } else if (again != null && again.getValue().mayGoAgain(view)) {
-          toResend.remove(again.getKey());
-          send(again.getKey(), again.getValue(), view);
-        } else {
+        } else if (again == null || !sendAgain(again, view)) {
           return;
         }
       }
     } finally {
       advancing = false;
     }
+  }
+
+  /** Returns false if it must wait. */
+  private boolean sendAgain(Map.Entry<Long, Outgoing> again, Event.View in) {
+    long number = again.getKey();
+    Outgoing outgoing = again.getValue();
+    if (!outgoing.mayGoAgain(in)) {
+      return false;
+    }
+    toResend.remove(number);
+    send(number, outgoing, in);
+    return true;
   }
 
   private void sendFirst(Outgoing outgoing, Event.View in) {

@@ -37,6 +37,10 @@ final class NodeGroups implements Groups {
   private volatile Optional<Client> connected = Optional.empty();
 
   private final Consumer<Event> listener;
+
+  /** The node's own words for it. */
+  private static final String DISK_HANGS = "this node's disk is not answering";
+
   private final Executor loop;
   private final Optional<Duration> keep;
   private final BiConsumer<KeptEvent, Runnable> keptListener;
@@ -182,6 +186,19 @@ final class NodeGroups implements Groups {
   @Override
   public CompletableFuture<?> ping() {
     return answer(client -> client.status());
+  }
+
+  @Override
+  public CompletableFuture<Boolean> diskHangs(String group) {
+    return client()
+        .status()
+        .handleAsync(
+            (status, failure) ->
+                failure == null
+                    && status.stores().stream()
+                        .anyMatch(
+                            it -> it.group().equals(group) && it.failure().equals(DISK_HANGS)),
+            loop);
   }
 
   @Override

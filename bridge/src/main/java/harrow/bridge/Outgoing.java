@@ -105,6 +105,10 @@ final class Outgoing {
     return awaitsDisk && nowMs - attemptedMs >= forMs;
   }
 
+  boolean wasAttemptedBy(long atMs) {
+    return attemptedMs <= atMs;
+  }
+
   boolean needsDisk(Groups groups) {
     return publication.retain() || (groups.keepFor().isPresent() && mayBeKept() && !kept);
   }

@@ -98,6 +98,16 @@ class RefusalOrderTest extends Rig {
   }
 
   @Test
+  void andForANodeThatStandsStill() {
+    diskFails = true;
+    saysDiskHangs = new CompletableFuture<>();
+    say(WITH_WILL + numbered("33", 1));
+    channel.close();
+    pass(Outgoing.DISK_MS);
+    assertThat(requests).doesNotContain("fire");
+  }
+
+  @Test
   void valuesThatAreAllInDoubtGoAgainInOrder() {
     diskFails = true;
     say(STORED + numbered("33", 1) + numbered("33", 2));

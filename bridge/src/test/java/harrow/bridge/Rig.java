@@ -86,6 +86,7 @@ class Rig implements Groups {
   CompletableFuture<Optional<String>> claimed = CompletableFuture.completedFuture(Optional.empty());
   CompletableFuture<Boolean> pong = CompletableFuture.completedFuture(true);
   CompletableFuture<Boolean> diskAnswers = CompletableFuture.completedFuture(true);
+  CompletableFuture<Boolean> saysDiskHangs = CompletableFuture.completedFuture(true);
   Optional<String> logFailure = Optional.empty();
   boolean isCrowded;
   int catchUps;
@@ -291,6 +292,11 @@ class Rig implements Groups {
   @Override
   public CompletableFuture<?> ping() {
     return pong;
+  }
+
+  @Override
+  public CompletableFuture<Boolean> diskHangs(String group) {
+    return saysDiskHangs;
   }
 
   @Override

@@ -51,6 +51,29 @@ class WindowTest extends Rig {
     assertThat(requests.subList(atNode, requests.size())).containsExactly("alarm");
   }
 
+  /** B2604. */
+  @Test
+  void soDoesOneBehindAPutWhoseViewHasEnded() {
+    say(CONNECT_3 + packet("31", string("g/x") + hex("1")));
+    view("g", "next");
+    connect(ANONYMOUS + publish("g", "alarm"));
+    pass(6000);
+    assertThat(requests).containsExactly("1", "alarm");
+  }
+
+  /** B2603. */
+  @Test
+  void aNodeThatStandsStillIsNotTakenForAHungDisk() {
+    saysDiskHangs = new CompletableFuture<>();
+    retainMany();
+    say(publish("g", "round done"));
+    pass(8000);
+    saysDiskHangs.complete(false);
+    pass(8000);
+    confirmAll();
+    assertThat(sent).hasSize(601);
+  }
+
   @Test
   void valuesWaitForTheDiskWhileNothingPlainIsBehindThem() {
     retainMany();
