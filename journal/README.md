@@ -1047,3 +1047,4 @@ Their pages were written while they were open.
 - [B2686](bugs/B2686-a-search-gives-up-on-a-starved-member.md): a search gave up on a starved member before its next cycle
 - [B2603](bugs/B2603-paused-node-taken-for-a-hung-disk.md): the bridge took a node that stood still for a hung disk
 - [B2604](bugs/B2604-hung-disk-and-a-new-view-stop-the-bridge.md): a hung disk and a change of view stopped a bridge's plain publications
+- [B2605](bugs/B2605-watcher-blames-a-disk-that-has-recovered.md): a watcher went on blaming a disk that had recovered

@@ -16,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 
 /** This node's copy of one group's records. Any call may throw {@link StorageFailure}. */
 public final class Replica {
+  /** The failure of a {@link Page} whose own disk is sound. */
+  public static final String AWAITS_OTHERS_DISK =
+      "another member's disk is not answering, or is damaged";
+
   /** A disk that has failed is tried again after this, and then after twice as long each time. */
   private static final long FIRST_REST_US = 2 * SECOND;
 
@@ -303,7 +307,7 @@ public final class Replica {
             && !records.refusesValues
             && !records.shelf.hasDamaged(),
         trouble() == null && (awaitsHungDisk || (!isServed && readers.awaitsHungDisk()))
-            ? "another member's disk is not answering, or is damaged"
+            ? AWAITS_OTHERS_DISK
             : trouble());
   }
 

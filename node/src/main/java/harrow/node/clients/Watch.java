@@ -4,6 +4,7 @@ import harrow.node.clients.StoreNotice.Mark;
 import harrow.store.Replica;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** One client's watch of one group's values. */
 final class Watch extends PageFeed<Replica.Page> {
@@ -16,7 +17,7 @@ final class Watch extends PageFeed<Replica.Page> {
 
   private boolean inSnapshot = true;
   private boolean caughtUp;
-  private boolean failed;
+  private @Nullable String failure;
   private boolean ended;
 
   Watch(StoreDesk desk, String group, Session session) {
@@ -30,7 +31,7 @@ final class Watch extends PageFeed<Replica.Page> {
     barrier = 0;
     isOfPresentWait = false;
     caughtUp = false;
-    failed = false;
+    failure = null;
     session.setAwaited(this, true);
     onChanged();
   }
@@ -77,10 +78,14 @@ final class Watch extends PageFeed<Replica.Page> {
       tell(Mark.SNAPSHOT_END);
     }
     if (page.failure() instanceof String reason) {
+      if (reason.equals(Replica.AWAITS_OTHERS_DISK) && !reason.equals(failure)) {
+        // Its own disk has recovered, and must not go on being blamed.
+        failure = null;
+      }
       onFailure(reason);
     } else if (isOfPresentWait && page.caughtUp() && !caughtUp) {
       caughtUp = true;
-      failed = false;
+      failure = null;
       session.setAwaited(this, false);
       tell(Mark.CAUGHT_UP);
     }
@@ -89,10 +94,10 @@ final class Watch extends PageFeed<Replica.Page> {
 
   @Override
   void onFailure(String reason) {
-    if (!failed) {
+    if (failure == null) {
+      failure = reason;
       tell(new StoreNotice.WatchFailed(reason));
     }
-    failed = true;
     session.setAwaited(this, false);
     caughtUp = false;
   }

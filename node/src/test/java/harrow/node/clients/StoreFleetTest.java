@@ -96,6 +96,28 @@ class StoreFleetTest {
   }
 
   @Test
+  void aWatcherIsToldWhenOnlyAnothersDiskIsLeftToBlame() {
+    List<Client> clients = join(0, 1);
+    keep(clients.getFirst(), "order", DAY_S);
+    pass(3);
+    disk(0).hangs = true;
+    disk(1).hangs = true;
+    Client third = join(2).getFirst();
+    Client watcher = clients.getLast().ask(new Request.ForStore(new StoreRequest.Watch(GROUP)));
+    third.awaitMembers(3);
+    pass(10);
+    disk(1).hangs = false;
+    pass(20);
+
+    assertThat(watcher.all(Notice.FromStore.class))
+        .map(Notice.FromStore::notice)
+        .filteredOn(StoreNotice.WatchFailed.class::isInstance)
+        .containsExactly(
+            new StoreNotice.WatchFailed(StoreQueue.DISK_HANGS),
+            new StoreNotice.WatchFailed("another member's disk is not answering, or is damaged"));
+  }
+
+  @Test
   void andAroundAFullRootAndANewcomer() {
     List<Client> clients = join(0, 2, 3);
     goAway(3, clients.getFirst(), 2);
