@@ -1038,6 +1038,9 @@ Their pages were written while they were open.
 - [B2600](bugs/B2600-damaged-author-skips-without-a-gap.md): a message that its author had lost was skipped without a gap
 - [B2601](bugs/B2601-fetched-ahead-of-its-live-copy.md): a message came by the exchange, and then live
 - [B2602](bugs/B2602-every-window-at-every-comparison.md): a feed with many holes was walked at every comparison
+- [B2603](bugs/B2603-paused-node-taken-for-a-hung-disk.md): the bridge took a node that stood still for a hung disk
+- [B2604](bugs/B2604-hung-disk-and-a-new-view-stop-the-bridge.md): a hung disk and a change of view stopped a bridge's plain publications
+- [B2605](bugs/B2605-watcher-blames-a-disk-that-has-recovered.md): a watcher went on blaming a disk that had recovered
 - [B2680](bugs/B2680-a-verdict-restarts-a-search.md): a verdict in one group restarted the search in the others
 - [B2681](bugs/B2681-quiet-links-wait-for-a-beat.md): a link of moderate traffic waited a whole beat longer for its verdict
 - [B2682](bugs/B2682-sends-sealed-for-a-lost-sequencer.md): sends were sealed for a sequencer that was known to be lost
@@ -1045,6 +1048,3 @@ Their pages were written while they were open.
 - [B2684](bugs/B2684-a-cut-site-stops-a-busy-group.md): a site that was cut off stopped a busy group until the verdict
 - [B2685](bugs/B2685-a-starved-root-makes-a-crash-late.md): a starved root took two views over one crash, and missed the deadline
 - [B2686](bugs/B2686-a-search-gives-up-on-a-starved-member.md): a search gave up on a starved member before its next cycle
-- [B2603](bugs/B2603-paused-node-taken-for-a-hung-disk.md): the bridge took a node that stood still for a hung disk
-- [B2604](bugs/B2604-hung-disk-and-a-new-view-stop-the-bridge.md): a hung disk and a change of view stopped a bridge's plain publications
-- [B2605](bugs/B2605-watcher-blames-a-disk-that-has-recovered.md): a watcher went on blaming a disk that had recovered
