@@ -131,6 +131,14 @@ public final class MqttFuzzer implements Groups {
   }
 
   @Override
+  public CompletableFuture<Boolean> diskHangs(String group) {
+    return CompletableFuture.completedFuture(true);
+  }
+
+  @Override
+  public void catchUp(String group) {}
+
+  @Override
   public void follow(String group, String after) {}
 
   @Override
