@@ -18,7 +18,10 @@ public final class Bundle {
   /** As many as the largest group has members. */
   public static final int MAX_PEERS = 4096;
 
-  private static final byte VERSION = 1;
+  private static final byte PLAIN = 1;
+
+  /** The version in which the authority also vouches that it has tested every signing key. */
+  private static final byte OF_SOUND_KEYS = 2;
 
   /** The statement's kind and the version come before the credentials. */
   private static final int HEADER_BYTES = 2;
@@ -34,9 +37,21 @@ public final class Bundle {
   }
 
   static Bundle sign(SigningKey authority, List<Credential> credentials) {
+    return sign(authority, credentials, PLAIN);
+  }
+
+  /**
+   * A key's test costs more than a signature's check, and each device would make it at each start.
+   */
+  static Bundle signForDevices(SigningKey authority, List<Credential> credentials) {
+    boolean areSound = credentials.stream().allMatch(Credential::hasSoundKey);
+    return sign(authority, credentials, areSound ? OF_SOUND_KEYS : PLAIN);
+  }
+
+  private static Bundle sign(SigningKey authority, List<Credential> credentials, byte version) {
     List<byte[]> parts = credentials.stream().map(Credential::encode).toList();
     int size = 1 + parts.stream().mapToInt(part -> Short.BYTES + part.length).sum();
-    ByteBuffer fields = ByteBuffer.allocate(size).put(VERSION);
+    ByteBuffer fields = ByteBuffer.allocate(size).put(version);
     parts.forEach(part -> fields.putShort((short) part.length).put(part));
     return new Bundle(Statement.BUNDLE.sign(authority, fields));
   }
@@ -44,7 +59,7 @@ public final class Bundle {
   static Optional<Bundle> parse(byte[] encoded) {
     return Statement.BUNDLE
         .parse(encoded, fields -> fields.position(fields.limit()).array()[HEADER_BYTES - 1])
-        .filter(version -> version == VERSION)
+        .filter(version -> version == PLAIN || version == OF_SOUND_KEYS)
         .map(_ -> new Bundle(encoded));
   }
 
@@ -62,6 +77,12 @@ public final class Bundle {
     return offsetsByName.get(name) instanceof List<Integer> offsets
         ? parsed.computeIfAbsent(name, _ -> offsets.stream().map(this::credentialAt).toList())
         : List.of();
+  }
+
+  /** The one with just those bytes, which need not have been checked. */
+  Optional<Credential> find(byte[] credential) {
+    return Credential.parse(credential)
+        .flatMap(claim -> issuedTo(claim.name()).stream().filter(claim::equals).findFirst());
   }
 
   /** All of them, in the order in which they were issued. */
@@ -82,8 +103,13 @@ public final class Bundle {
   }
 
   private Credential credentialAt(int offset) {
-    return Credential.parse(Arrays.copyOfRange(encoded, offset + Short.BYTES, endOf(offset)))
-        .orElseThrow();
+    Credential credential =
+        Credential.parse(Arrays.copyOfRange(encoded, offset + Short.BYTES, endOf(offset)))
+            .orElseThrow();
+    if (encoded[HEADER_BYTES - 1] == OF_SOUND_KEYS) {
+      credential.onKeyVouchedFor();
+    }
+    return credential;
   }
 
   byte[] encode() {

@@ -174,9 +174,18 @@ public final class Credential {
 
   /** Whether the holder made this signature with {@link Identity#sign}. */
   public boolean verify(String label, byte[] message, byte[] signature) {
-    // A device chooses its own key, and the suites differ on one that has a part of small order.
+    return hasSoundKey() && SigningKey.verify(verifyingKey, label, message, signature);
+  }
+
+  /** A device chooses its own key, and the suites differ on one that has a part of small order. */
+  boolean hasSoundKey() {
     keyIsSound = keyIsSound || JavaSuite.isOfPrimeOrder(verifyingKey);
-    return keyIsSound && SigningKey.verify(verifyingKey, label, message, signature);
+    return keyIsSound;
+  }
+
+  /** The authority has signed that it found {@link #hasSoundKey} true. */
+  void onKeyVouchedFor() {
+    keyIsSound = true;
   }
 
   public byte[] encode() {

@@ -64,6 +64,15 @@ public final class Identity {
     return peers;
   }
 
+  /**
+   * As {@link Authority#check(byte[], byte[])}, but one of the {@link #peers} was checked with
+   * them.
+   */
+  public Optional<Credential> checkPeer(byte[] withoutDhKey, byte[] dhKey) {
+    return Credential.withDhKey(withoutDhKey, dhKey)
+        .flatMap(encoded -> peers.find(encoded).or(() -> authority.check(encoded)));
+  }
+
   /** The bundle must be of this device's authority. */
   public Identity withPeers(Bundle others) {
     return new Identity(key, credential, authority, pass, others, wider, earlier);

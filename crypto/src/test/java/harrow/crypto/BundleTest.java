@@ -91,6 +91,41 @@ class BundleTest {
     assertThat(CertificateAuthority.create(entropy).authority().checkBundle(sound)).isEmpty();
   }
 
+  @Test
+  void oneThatAe18ae94WroteOpensWhole() throws Exception {
+    Path earlier = Path.of("src/test/resources/ae18ae94");
+
+    Bundle peers =
+        BundleFiles.load(earlier.resolve("peers"), CredentialFiles.loadAuthority(earlier));
+    assertThat(peers.credentials()).extracting(Credential::name).containsExactly("ana", "ben");
+  }
+
+  @Test
+  void aHandshakeChecksOnlyACredentialThatIsNotPreloaded() {
+    Credential ben = issue("ben", "ops");
+    Identity ana = ca.issue("ana", List.of("ops"), entropy).withPeers(ca.peersFor(List.of("ops")));
+    Credential cy = issue("cy", "ops");
+    CryptoMeter meter = new CryptoMeter(new CurveCache(16));
+
+    meter.run(() -> assertThat(ana.checkPeer(ben.encodeWithoutDhKey(), ben.dhKey())).contains(ben));
+    assertThat(meter.count(CryptoMeter.Operation.VERIFICATION)).isZero();
+    meter.run(() -> assertThat(ana.checkPeer(cy.encodeWithoutDhKey(), cy.dhKey())).contains(cy));
+    assertThat(meter.count(CryptoMeter.Operation.VERIFICATION)).isOne();
+  }
+
+  @Test
+  void aPreloadedNameVouchesForNoOtherBytes() {
+    Credential ben = issue("ben", "ops");
+    Identity ana = ca.issue("ana", List.of("ops"), entropy).withPeers(ca.peersFor(List.of("ops")));
+
+    assertThat(ana.checkPeer(ben.encodeWithoutDhKey(), ana.credential().dhKey())).isEmpty();
+    for (int at = 0; at < ben.encodeWithoutDhKey().length; at++) {
+      byte[] changed = ben.encodeWithoutDhKey();
+      changed[at] ^= 1;
+      assertThat(ana.checkPeer(changed, ben.dhKey())).isEmpty();
+    }
+  }
+
   private Credential issue(String name, String grant) {
     return ca.issue(name, List.of(grant), entropy).credential();
   }

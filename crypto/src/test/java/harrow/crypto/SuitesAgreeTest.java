@@ -52,8 +52,15 @@ class SuitesAgreeTest {
 
         assertThat(credentialFor(stated).verify("test", message, signature))
             .isEqualTo(Arrays.equals(stated, key));
+        assertThat(preloaded(credentialFor(stated)).verify("test", message, signature))
+            .isEqualTo(Arrays.equals(stated, key));
       }
     }
+  }
+
+  private static Credential preloaded(Credential credential) {
+    SigningKey authority = new SigningKey(Secret.of(new byte[Secret.BYTES]));
+    return Bundle.signForDevices(authority, List.of(credential)).credentials().getFirst();
   }
 
   private static Credential credentialFor(byte[] key) {

@@ -157,7 +157,7 @@ final class Endpoint {
 
   /** S2 and S3. Counts and reports whatever it does not accept. */
   Verdict judge(Address from, Hello hello, byte[] staticKey) {
-    Optional<Credential> checked = identity.authority().check(hello.credential(), staticKey);
+    Optional<Credential> checked = identity.checkPeer(hello.credential(), staticKey);
     if (checked.isEmpty()) {
       return refuse(from, Reach.OTHER_AUTHORITY);
     }
