@@ -14,6 +14,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
@@ -70,6 +71,11 @@ final class RecordLog implements Closeable {
   /** Null if the file is absent or may end in a torn record, so that it must be rewritten. */
   private @Nullable FileChannel log;
 
+  /**
+   * The file as it was loaded, if it was whole, until the log has been opened with a copy of it.
+   */
+  private byte @Nullable [] loaded;
+
   private @Nullable Object logKey;
   private long logBytes;
   private long rewriteAtBytes;
@@ -91,7 +97,7 @@ final class RecordLog implements Closeable {
     try {
       RecordFormat.Contents contents = RecordFormat.read(file);
       written = contents.tables();
-      written.remove(BIRTH);
+      loaded = written.remove(BIRTH) == null ? contents.wholeText().orElse(null) : null;
       if (contents.damagedLines() > 0) {
         warn.accept(
             "skipped "
@@ -147,12 +153,18 @@ final class RecordLog implements Closeable {
       if (log != null && isReplaced()) {
         closeLog();
       }
-      if (log != null) {
-        append(log, RecordFormat.encode(newIn(tables)));
+      if (loaded instanceof byte[] text) {
+        // The last run's sync may have failed, and then only the kernel's cache has the file.
+        loaded = null;
+        rewrite(text);
       }
-
-      if (log == null || log.size() > rewriteAtBytes) {
-        rewrite(tables);
+      byte[] lines = log == null ? new byte[0] : RecordFormat.encode(newIn(tables));
+      if (log != null) {
+        append(log, lines);
+      }
+      // Until something is new, the tables may be those of the load, with all that is out of date.
+      if (log == null || (lines.length > 0 && isHalfOutOfDate(tables))) {
+        rewrite(RecordFormat.encodeFile(tables));
       }
       written = tables;
       if (retries != null) {
@@ -165,6 +177,13 @@ final class RecordLog implements Closeable {
       retryLater(tables, e);
       return false;
     }
+  }
+
+  private boolean isHalfOutOfDate(Map<String, List<byte[]>> tables) {
+    if (logBytes > rewriteAtBytes) {
+      rewriteAtBytes = 2 * RecordFormat.lengthOf(tables) + SLACK_BYTES;
+    }
+    return logBytes > rewriteAtBytes;
   }
 
   /** Someone may have deleted the file or the whole directory, or put a copy back. */
@@ -183,12 +202,29 @@ final class RecordLog implements Closeable {
     tables.forEach((name, records) -> {
       List<byte[]> before = written.getOrDefault(name, List.of());
       if (records != before) {
-        Set<byte[]> old = Collections.newSetFromMap(new IdentityHashMap<>());
-        old.addAll(before);
-        fresh.put(name, records.stream().filter(record -> !old.contains(record)).toList());
+        fresh.put(name, newIn(records, before));
       }
     });
     return fresh;
+  }
+
+  /** Most records keep their places, and need not be looked up. */
+  @SuppressWarnings("ReferenceEquality")
+  private static List<byte[]> newIn(List<byte[]> records, List<byte[]> before) {
+    List<byte[]> moved = new ArrayList<>();
+    Set<byte[]> displaced = Collections.newSetFromMap(new IdentityHashMap<>());
+    for (int i = 0; i < Math.max(records.size(), before.size()); i++) {
+      if (i >= records.size()) {
+        displaced.add(before.get(i));
+      } else if (i >= before.size()) {
+        moved.add(records.get(i));
+      } else if (records.get(i) != before.get(i)) {
+        moved.add(records.get(i));
+        displaced.add(before.get(i));
+      }
+    }
+    moved.removeIf(displaced::contains);
+    return moved;
   }
 
   private void writeAll(FileChannel channel, byte[] bytes) throws IOException {
@@ -205,7 +241,7 @@ final class RecordLog implements Closeable {
     }
   }
 
-  private void rewrite(Map<String, List<byte[]>> tables) throws IOException {
+  private void rewrite(byte[] text) throws IOException {
     Path directory = file.resolveSibling("");
     StateDirectory.makeDirectory(directory);
     closeLog();
@@ -215,11 +251,11 @@ final class RecordLog implements Closeable {
     FileChannel channel = FileChannel.open(draft, CREATE_NEW, WRITE);
     log = channel;
     logKey = Files.readAttributes(draft, BasicFileAttributes.class).fileKey();
-    writeAll(channel, RecordFormat.encodeFile(tables));
+    writeAll(channel, text);
     disk.force(channel);
     Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
     DirectorySync.force(directory);
-    rewriteAtBytes = 2 * channel.size() + SLACK_BYTES;
+    rewriteAtBytes = 0;
   }
 
   private boolean sync(@Nullable FileChannel channel) {

@@ -19,6 +19,8 @@ public final class Addresses {
 
   private static final Pattern ZONE = Pattern.compile("%([^\\]]+)(?=])");
 
+  private static final Pattern PORT = Pattern.compile("[1-9][0-9]*");
+
   private Addresses() {}
 
   /**
@@ -95,7 +97,7 @@ public final class Addresses {
       if (!bare.equals(uri.getRawAuthority()) || uri.getUserInfo() != null || uri.getPort() == 0) {
         throw new URISyntaxException(text, "not a host and a port");
       }
-      if (text.matches("[1-9][0-9]*")) {
+      if (PORT.matcher(text).matches()) {
         // The JDK would read 7400 as the address 0.0.28.232.
         throw new URISyntaxException(text, "a port alone");
       }

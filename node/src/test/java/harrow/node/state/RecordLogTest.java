@@ -76,6 +76,40 @@ class RecordLogTest {
     assertThat(loaded().getLast()).startsWith("39x");
   }
 
+  /** Each run opens the log as a node does, and replaces its one record. */
+  @Test
+  void norDoTheyOverManyShortRuns() throws Exception {
+    for (int i = 0; i < 40; i++) {
+      try (RecordLog log = open()) {
+        log.save(log.load());
+        assertThat(log.flush()).isTrue();
+        records.clear();
+        add(log, i + "x".repeat(10_000));
+      }
+    }
+    assertThat(Files.size(file())).isLessThan(100_000);
+    assertThat(loaded().getLast()).startsWith("39x");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\n", "\r\n", ""})
+  void aLaterRunAddsToTheFileHoweverItEnds(String ending) throws Exception {
+    try (RecordLog log = open()) {
+      add(log, "ana", "ben");
+    }
+    String lines = Files.readString(file()).strip();
+    Files.writeString(file(), (ending.isEmpty() ? lines : lines.replace("\n", ending)) + ending);
+    try (RecordLog log = open()) {
+      records.clear();
+      records.addAll(log.load().get("ops"));
+      records.removeFirst();
+      add(log, "cy");
+    }
+
+    assertThat(loaded()).endsWith("ben", "cy").doesNotHaveDuplicates();
+    assertThat(warnings).isEmpty();
+  }
+
   @Test
   void aLaterVersionIsSetAsideWhole() throws Exception {
     Files.writeString(file(), "harrow-register 2\nwho knows\n");

@@ -50,6 +50,10 @@ final class JoinTimes {
       long knownUs =
           isOfThisBoot ? saved.knownUs() : uptimeUs() - earlier.sinceUs(boot, saved.knownUs());
       put(device, new Join(held.generation(), held.serial(), knownUs, saved.sawItArrive()));
+      if (isOfThisBoot) {
+        // The disk would take an equal array for a new record.
+        records.put(device, record);
+      }
     }
   }
 
