@@ -56,7 +56,8 @@ final class CollectorPolicy {
   private void computeSurvivorSpaceSizeAndThreshold(boolean overflowed, UnsignedWord limit) {
     Sizes sizes = (Sizes) (Object) this;
     sizes.survivorSize = UnsignedUtils.min(WordFactory.unsigned(4 << 20), limit);
-    sizes.tenuringThreshold = latestMinorMutatorIntervalNanos < 1_000_000_000 ? 3 : 2;
+    sizes.tenuringThreshold =
+        Allowance.isBuilding() ? 1 : latestMinorMutatorIntervalNanos < 1_000_000_000 ? 3 : 2;
   }
 
   /** A flood allocates over 100 MB a second, which is a byte in 10 ns, for a second on end. */
@@ -67,7 +68,9 @@ final class CollectorPolicy {
     long tookNanos = latestMinorMutatorIntervalNanos;
     floodedNanos = tookNanos < 10 * eden ? floodedNanos + tookNanos : 0;
     if (floodedNanos == 0) {
-      eden = Math.max(eden - eden / 4, Allowance.newBytes(avgMinorPause));
+      // While all survivors are promoted, more room would spare no copy, and its pages are dear.
+      long allowed = Allowance.isBuilding() ? eden : Allowance.newBytes(avgMinorPause);
+      eden = Math.max(eden - eden / 4, allowed);
     } else if (floodedNanos > 1_000_000_000) {
       eden *= 2;
     }
@@ -78,7 +81,16 @@ final class CollectorPolicy {
 
 /** By the recent pauses of young collections. A full one takes about twelve times as long. */
 final class Allowance {
+  /** A node that joins a group of thousands and a score of others allocates for about so many. */
+  private static final int COLLECTIONS_OF_A_START = 8;
+
   private Allowance() {}
+
+  /** Whether what survives is mostly the registers, links and views that a node keeps for good. */
+  static boolean isBuilding() {
+    Accounting accounting = (Accounting) (Object) GCImpl.getAccounting();
+    return accounting.incrementalCollectionCount < COLLECTIONS_OF_A_START;
+  }
 
   static long garbageBytes(Average pause) {
     return Math.min(Math.max(8, 4 * millis(pause)), 96) << 20;
@@ -101,6 +113,8 @@ final class Average {
 
 @TargetClass(GCAccounting.class)
 final class Accounting {
+  @Alias long incrementalCollectionCount;
+
   @Alias
   native UnsignedWord getOldGenerationAfterChunkBytes();
 }
@@ -109,7 +123,11 @@ final class Accounting {
 final class Sizes {
   @Alias UnsignedWord edenSize;
   @Alias UnsignedWord survivorSize;
-  @Alias int tenuringThreshold;
+
+  /** Below two, an object is copied once, straight into the old generation. So it is at first. */
+  @Alias
+  @RecomputeFieldValue(kind = RecomputeFieldValue.Kind.Reset)
+  int tenuringThreshold;
 
   @Alias
   static native UnsignedWord alignDown(UnsignedWord size);
