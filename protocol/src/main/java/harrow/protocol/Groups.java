@@ -10,6 +10,7 @@ import harrow.protocol.link.Links;
 import harrow.protocol.link.Urgency;
 import harrow.protocol.membership.Group;
 import harrow.protocol.station.Contact;
+import harrow.protocol.station.SigningBudget;
 import harrow.protocol.station.Station;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -30,6 +31,7 @@ final class Groups {
   private final Station station;
   private final Links links;
   private final Runnable onChange;
+  private final FirstViews firstViews = new FirstViews();
   private final ArrayList<Group> groups = new ArrayList<>();
   private final Map<String, Group> byName = new HashMap<>();
 
@@ -44,10 +46,13 @@ final class Groups {
   /** O11: while checks run short, the groups that wait for a key go first in every other poll. */
   private boolean favoursKeys;
 
+  private long polledUs;
+
   Groups(Station station, Links links, Runnable onChange) {
     this.station = station;
     this.links = links;
     this.onChange = onChange;
+    polledUs = station.nowUs();
   }
 
   /** In the order of their turns. */
@@ -104,9 +109,13 @@ final class Groups {
   /** Each group in turn has the first call on what is scarce. */
   void takeTurns() {
     boolean starved = station.agenda.level().isStarved();
-    boolean spent = station.checks.refill(starved);
+    // With less than comes between its polls, a node would never catch up.
+    long due = SigningBudget.checksIn(station.nowUs() - polledUs);
+    polledUs = station.nowUs();
+    boolean spent = station.checks.refill(starved, due);
     spent |= station.exchanges.refill(starved);
     station.registrations.refill(starved);
+    station.joinsFirst = firstViews.areUnderWay(station.nowUs(), groups) && starved;
     favoursKeys = spent && station.isChangingViews && !favoursKeys;
     if (favoursKeys) {
       return;

@@ -44,6 +44,9 @@ final class Coordinator {
   /** For missing members that are known to be on their way. Vetting takes about as long (R7). */
   private static final long LONGEST_ARRIVAL_US = Promised.HEAL_US / 4;
 
+  /** That wait goes on for as long again while they keep coming, no further apart than this. */
+  private static final long ARRIVAL_GAP_US = 3 * Promised.FADE_US;
+
   /** Whoever turns up this soon after a split was on our side all along, and is overdue. */
   private static final long AFTER_SPLIT_US = 4 * SECOND;
 
@@ -300,7 +303,11 @@ final class Coordinator {
     // One that moves is counted twice, so a tree may seem whole while a newcomer is being vetted.
     return (summary.arrivals() == Arrivals.SURE
             || (summary.arrivals() == Arrivals.LIKELY && !seemsWhole))
-        && !agenda.due(neededSinceUs + LONGEST_ARRIVAL_US);
+        && !agenda.due(
+            Math.clamp(
+                grewUs + ARRIVAL_GAP_US,
+                neededSinceUs + LONGEST_ARRIVAL_US,
+                neededSinceUs + 2 * LONGEST_ARRIVAL_US));
   }
 
   /** Fragments go on talking while they gather, so waiting for more of them costs little. */

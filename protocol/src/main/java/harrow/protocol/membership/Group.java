@@ -50,6 +50,9 @@ public final class Group {
    */
   private static final long STEER_US = 250 * MS;
 
+  /** A badly starved node would do that in every poll. This is half of a watch's lease. */
+  private static final long STARVED_STEER_US = 3 * STEER_US;
+
   private final Station station;
   private final Belongings belongings;
   private final Links links;
@@ -313,7 +316,8 @@ public final class Group {
       children = seat.childCount();
       descendants = seat.descendants();
       steerUs = agenda.turnDueUs();
-      reviewUs = (Math.floorDiv(agenda.nowUs(), STEER_US) + 1) * STEER_US;
+      long gapUs = agenda.level().starvation() > 1 ? STARVED_STEER_US : STEER_US;
+      reviewUs = (Math.floorDiv(agenda.nowUs(), gapUs) + 1) * gapUs;
     } else {
       releaseHeld();
       seat.pass();
@@ -326,6 +330,11 @@ public final class Group {
   /** Whether a view change is under way or near, so that every millisecond counts. */
   public boolean isChanging() {
     return views.open() == null || seat.awaitsView();
+  }
+
+  /** Whether it has an open view that every member is known to have installed. */
+  public boolean isSettled() {
+    return views.open() instanceof View open && open.isSettled();
   }
 
   private boolean pollAll() {

@@ -121,6 +121,10 @@ final class Reporter {
       }
     }
     size = Math.min(size, Roster.MAX_MEMBERS + 1);
+    if (view == null && agenda.level().isStarved()) {
+      // L20: a call and its answer take as long here as two levels are allowed.
+      height = Math.min(height + 1, RollCall.USUAL_HEIGHT);
+    }
     return view == null
         ? new Report(
             group,

@@ -4,6 +4,8 @@ import harrow.protocol.api.Counter;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Priority;
 import harrow.protocol.frame.Entry;
+import harrow.protocol.station.Agenda;
+import harrow.protocol.station.Level;
 import harrow.protocol.station.Station;
 import harrow.protocol.wire.MalformedException;
 import java.util.BitSet;
@@ -24,6 +26,12 @@ final class Delivery {
   private long delivered;
   private long seq;
 
+  /** The entries up to here have waited for the node's joins. */
+  private long putOffUpTo;
+
+  /** The last of those that is urgent, as every marker is. */
+  private long pressingUpTo;
+
   Delivery(View.Context context, View.Parts view) {
     station = context.station();
     group = context.group();
@@ -35,7 +43,8 @@ final class Delivery {
   /**
    * O11: delivers as far as the quota and the readers allow, and returns whether that was all.
    *
-   * @param patientUntilUs until then it waits for a credential that would prove a sender (O7)
+   * @param patientUntilUs until then it waits for a credential that would prove a sender (O7). If
+   *     that is long ago, the view is ending, and does not wait for the node's joins either (L20).
    */
   boolean catchUp(long position, long patientUntilUs) {
     long reach = Math.min(position, view.log().end());
@@ -45,6 +54,10 @@ final class Delivery {
           && next.priority() != Priority.URGENT
           && view.signatures().missesCredentialOf(next.sender())) {
         station.agenda.soon();
+        return false;
+      }
+      if (station.joinsFirst && patientUntilUs != Agenda.LONG_AGO && putOffTheRest()) {
+        station.agenda.wakeAt(station.nowUs() + Level.STARVED.cycleUs());
         return false;
       }
       if (station.checks.isSpent() || !station.effects.hasRoom(group)) {
@@ -57,12 +70,22 @@ final class Delivery {
     return true;
   }
 
+  /** Returns false if the next entry stands before one that must not wait, or is one. */
+  private boolean putOffTheRest() {
+    for (long at = Math.max(delivered, putOffUpTo) + 1; at <= view.log().end(); at++) {
+      pressingUpTo = view.log().get(at).priority() == Priority.URGENT ? at : pressingUpTo;
+    }
+    putOffUpTo = view.log().end();
+    return delivered >= pressingUpTo;
+  }
+
   long messages() {
     return seq;
   }
 
   private void deliver(Entry entry) {
     delivered++;
+    view.signatures().setPutOff(delivered <= putOffUpTo);
     boolean own = entry.sender() == view.me() && view.pending().isNext(entry);
     if (!entry.isMarker()) {
       // A false sequencer can number ours where all must skip it, and then it has not come back.

@@ -30,6 +30,8 @@ final class Signatures {
   /** Those that have come in this view's order, and which all members therefore have alike. */
   private final Map<Integer, Credential> credentials = new HashMap<>();
 
+  private boolean arePutOff;
+
   Signatures(View.Context context, Roster roster) {
     station = context.station();
     group = context.group();
@@ -87,7 +89,7 @@ final class Signatures {
 
   /** For a message that is delivered either way, so that each member may judge for itself. */
   boolean proves(Entry entry, Supplier<byte[]> statement, byte[] signature) {
-    return (entry.priority() == Priority.URGENT || traffic.affordsChecking())
+    return (entry.priority() == Priority.URGENT || arePutOff || traffic.affordsChecking())
         && verify(held(entry.sender()), statement.get(), signature);
   }
 
@@ -96,8 +98,15 @@ final class Signatures {
     return sender < roster.size() && traffic.affordsChecking() && held(sender) == null;
   }
 
+  /** Messages that the node itself has put off are no burst, and must not go unproved as one. */
+  void setPutOff(boolean on) {
+    arePutOff = on;
+  }
+
   void onReceived() {
-    traffic.count();
+    if (!arePutOff) {
+      traffic.count();
+    }
   }
 
   private boolean verify(@Nullable Credential credential, byte[] statement, byte[] signature) {

@@ -26,8 +26,13 @@ public final class Quota {
 
   /** Returns whether it had run out. */
   public boolean refill(boolean starved) {
+    return refill(starved, 0);
+  }
+
+  /** The same, but a starved node may do so much, if that is more than its usual. */
+  public boolean refill(boolean starved, long due) {
     boolean spent = left == 0;
-    left = starved ? starvedSize : size;
+    left = starved ? Math.max(starvedSize, due) : size;
     return spent;
   }
 }

@@ -19,6 +19,11 @@ public final class RegisterQuota {
   private final Quota ofSecond = new Quota(TRICKLE, TRICKLE);
   private long trickledUs = LONG_AGO;
 
+  /**
+   * A starved node may have a hundredth of a core, of which the usual trickle would take a sixth.
+   */
+  private long gapUs = SECOND;
+
   RegisterQuota(Station station) {
     this.station = station;
   }
@@ -26,7 +31,8 @@ public final class RegisterQuota {
   /** A poll begins. */
   public void refill(boolean starved) {
     ofPoll.refill(starved);
-    if (station.nowUs() - trickledUs >= SECOND) {
+    gapUs = starved ? Promised.SPLIT_US : SECOND;
+    if (station.nowUs() - trickledUs >= gapUs) {
       trickledUs = station.nowUs();
       ofSecond.refill(starved);
     }
@@ -34,8 +40,8 @@ public final class RegisterQuota {
 
   /** Whether one more may be checked now. If not, there will be a poll when it may. */
   public boolean allows(boolean urgent) {
-    if (!urgent && ofSecond.isSpent() && !hasTimeToSpare()) {
-      station.agenda.wakeAt(trickledUs + SECOND);
+    if (!urgent && (station.joinsFirst || (ofSecond.isSpent() && !hasTimeToSpare()))) {
+      station.agenda.wakeAt(trickledUs + gapUs);
       return false;
     }
     if (ofPoll.isSpent()) {

@@ -77,6 +77,11 @@ public final class SigningBudget {
     this.agenda = agenda;
   }
 
+  /** How many signed messages may come in so long, but no more than would pass for a flood. */
+  public static long checksIn(long us) {
+    return (long) (CHECKS_A_SECOND * Math.min(us, 1.5 * NODE_MEMORY_US) / SECOND);
+  }
+
   public void shareAmong(int count) {
     groups = Math.max(1, count);
   }

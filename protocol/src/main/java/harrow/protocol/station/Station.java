@@ -71,6 +71,9 @@ public final class Station {
   /** Whether any of the node's groups is without an open view. */
   public boolean isChangingViews;
 
+  /** Whether it is starved, has just started, and has yet to get into some of its groups (L20). */
+  public boolean joinsFirst;
+
   /** While some member may still be fetching the end of a view. */
   public final KeyPause flushPause = new KeyPause(Promised.SPLIT_US);
 
