@@ -155,6 +155,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [What a node spends outside the protocol](node-runtime.md)
 - [The collector's pauses](collector-pauses.md)
 - [What a calm wait is made of](calm-wait.md)
+- [Where a hop waits](where-a-hop-waits.md)
 - [The quarter storm, on machines](quarter-runs.md)
 - [Where the time goes in `storm-4000`](where-time-goes.md)
 

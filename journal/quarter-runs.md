@@ -65,3 +65,8 @@ In two pairs of calm runs they took the median from 376 to 348 ms and from 364 t
 **The bars held** in [one run](results/storm-4000/quarter-before-second.json) of `a90f92ce`, under the fresh seed 7412: a wait p99 of 1,562 ms, and machines 45% busy. That build adds aligned ticks, roots at central sites and one merge for a site that restarts.
 The slowest heal fell to 4.0 s. The seed has a tenth fewer deliveries than 6128, so the two runs differ by more than their code. One view left out a member that had been within reach; we did not trace it.
 Noticing a loss is now the largest part of the slowest hundredth, with 742 of its 1,900 ms.
+
+## After the changes to rests, placing, splits and starts
+
+**The questions.** [Two sets of machines differ more than any change](where-a-hop-waits.md), so what do those changes gain together, beside `ae18ae94` on the same machines?
+Are waits normal within 10 s after a tenth of the machines have been starved for 30 s? And does `region-fifth`, on 200 of them, now come through its restart? No single machine carries these loads.
