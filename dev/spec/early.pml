@@ -3,12 +3,13 @@
 #if EARLY
 #define IS_CARRYING_ON (my.view == FIRST && my.phase == OPEN && !my.ended && !HAS_LEFT)
 
-inline callEarly() {
+inline callEarly(isForLoss) {
   d_step {
-    attempts < ATTEMPTS && IS_CARRYING_ON ->
+    attempts < ATTEMPTS && IS_CARRYING_ON && (FAREWELLS || !isForLoss) ->
     attempts++;
     root[attempts] = me;
     early = early | ONLY(attempts);
+    forLoss = forLoss | (isForLoss -> ONLY(attempts) : NOBODY);
     my.prepared = attempts
   }
 }

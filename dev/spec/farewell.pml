@@ -7,16 +7,22 @@
 #if FAREWELLS
 byte lastView = NO_VIEW; /* the leaver's, once it has left */
 byte unconfirmed;        /* the members of that view for whom it has no word yet */
-bool asksEveryone;       /* it has answered a roll call since it installed that view */
+bool asksEveryone;       /* it has answered any but a V21 call since it installed that view */
 
 #define CONFIRMED (lastView != NO_VIEW && unconfirmed == NOBODY)
+
+#define ANSWERED_A_MERGE(a) (my.view == FIRST && HAS(early & ~forLoss, a) && part(a, me).answered)
 
 inline beginFarewell() {
   lastView = my.view;
   unconfirmed = current.listed & OTHERS;
-  asksEveryone = (my.phase != OPEN || (my.prepared != 0 && WEAKEN != TAGS_AFTER_AN_EARLY_ANSWER)) &&
+  asksEveryone = (my.phase != OPEN || ANSWERED_A_MERGE(1) || ANSWERED_A_MERGE(ATTEMPTS)) &&
                  WEAKEN != TAGS_AFTER_AN_ANSWER
 }
+
+/* Whether this member has installed a later view that lists the leaver, or may take a prepared one. */
+#define MAY_TAKE_EARLY_VIEW (HAS(forLoss, my.prepared) || (my.phase != OPEN && HAS(forLoss, COMING)))
+#define WITHHOLDS_TAG (my.view == lastView -> MAY_TAKE_EARLY_VIEW : (current.listed & leaver) != NOBODY)
 
 /* V17. Like the answer below, it arrives at once, since a later confirmation only promises less. */
 inline tag() {
@@ -24,7 +30,8 @@ inline tag() {
     lastView != NO_VIEW && HAS(unconfirmed, me) &&
     (lastView == FIRST || part(lastView, me).installed) &&
     (my.view != lastView || my.phase != OPEN || my.ended ||
-     (WEAKEN == EARLY_ANSWER_AS_PROOF && my.prepared != 0)) ->
+     (WEAKEN == EARLY_ANSWER_AS_PROOF && my.prepared != 0)) &&
+    (!WITHHOLDS_TAG || WEAKEN == EARLY_ANSWER_AS_PROOF || WEAKEN == TAGS_AFTER_AN_EARLY_ANSWER) ->
     reach(MEMBER_LEFT_TO_ASK, asksEveryone);
     unconfirmed = (asksEveryone -> unconfirmed : unconfirmed & OTHERS);
     reach(CONFIRMED_BY_A_TAG, unconfirmed == NOBODY)

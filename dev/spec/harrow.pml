@@ -34,7 +34,7 @@ end:
   :: carryOn()
 
 #if EARLY
-  :: callEarly()
+  :: callEarly(false) :: callEarly(true)
   :: answerEarly(1, NOBODY) :: answerEarly(1, ONLY(LEFT)) :: answerEarly(1, ONLY(RIGHT))
   :: answerEarly(2, NOBODY) :: answerEarly(2, ONLY(LEFT)) :: answerEarly(2, ONLY(RIGHT))
   :: decideEarly(NOBODY) :: decideEarly(ONLY(LEFT)) :: decideEarly(ONLY(RIGHT)) :: decideEarly(OTHERS)

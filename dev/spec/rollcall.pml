@@ -36,7 +36,7 @@ inline callRoll() {
 /* Attempts have no order: a late call displaces a newer one, unless it was answered before (V2). */
 inline takeCall(a, deferring) {
   d_step {
-    a <= attempts && a != my.attempt && !(IS_EARLY(a) && root[a] == me) &&
+    a <= attempts && a != my.attempt && !(IS_EARLY(a) && root[a] == me) && !HAS(forLoss, a) &&
     MAY_TAKE(a) && cutOff != ONLY(me) && !HAS_LEFT &&
     (!part(a, me).answered || WEAKEN == ANSWERED_TWICE) && (!deferring || HAS_INSTALL) ->
     begin(a, deferring)

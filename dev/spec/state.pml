@@ -98,6 +98,7 @@ Part parts[(ATTEMPTS + 1) * MEMBERS];
 byte root[ATTEMPTS + 1];
 byte attempts;
 byte early; /* the set of attempts that are early ones */
+byte forLoss; /* of those, V21's. Only FAREWELLS tells them from V23's, which allow more. */
 byte cutOff;
 bit crashed;
 

@@ -8,6 +8,6 @@ They gave their tags for the old view, the leave was confirmed, and a member to 
 **Cause.** A leaver that may be listed in a later view must ask everybody (V11), but only ordinary answers counted. The Spin model had the right rule all along, so it passed: nothing ties it to the code.
 
 **Fix.** An early answer counts too, until the next install. It must outlast the early call, which a member erases after some seconds or at the next call, whether or not the root has decided it.
-The cost: after a fade for which a view was prepared and not used, a leaver asks each member itself, until the group next changes its view.
+The cost: after a fade for which a view was prepared and not used, a leaver asks each member itself, until the group next changes its view. That was [B2560](B2560-leave-is-unconfirmed-long-after-a-fade.md), whose fix replaced this one.
 
 **Test.** `ConfirmedLeaveTest.norIfTheLeaverHadOnlyAnsweredAnEarlyCall`. In the model, `TAGS_AFTER_AN_EARLY_ANSWER` is the code as it was, and fails `confirmedLeave`.

@@ -86,9 +86,6 @@ final class Preparation {
   private long doubtedUs = LONG_AGO;
   private boolean warned;
 
-  /** It outlasts the call, which its root may have decided without this member's hearing of it. */
-  private boolean answeredSinceInstall;
-
   Preparation(
       Station station, String group, Tree tree, Views views, Surroundings host, Spoilers spoilers) {
     this.station = station;
@@ -292,7 +289,6 @@ final class Preparation {
     } else if (!host.awaitsArrivals(false) && !host.isSearching()) {
       answeredAs = host.me(station.contact());
       current.answer(up, null, answeredAs, views.holding());
-      answeredSinceInstall = true;
       warned = false;
     }
   }
@@ -370,15 +366,6 @@ final class Preparation {
       views.end();
     }
     return null;
-  }
-
-  /** Whether a prepared view that this member has not installed may list it (V11). */
-  boolean hasAnsweredSinceInstall() {
-    return answeredSinceInstall;
-  }
-
-  void onInstalled() {
-    answeredSinceInstall = false;
   }
 
   /** No member can have had the next view before this, nor sealed anything in it. */

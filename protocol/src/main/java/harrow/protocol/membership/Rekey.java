@@ -402,7 +402,6 @@ final class Rekey {
       }
       phase = phase.afterFlush();
       answeredSinceInstall = false;
-      preparation.onInstalled();
       host.onInstalled(views.install(ready));
       handover.onInstalled(flush.attempt(), views.id());
       if (phase instanceof Collecting) {
@@ -540,9 +539,15 @@ final class Rekey {
     return rollCall() instanceof RollCall current ? current : preparation.rollCall();
   }
 
-  /** Whether a view that this member has not installed may list it. */
+  /** Whether a view that this member has not installed, and no prepared one, may list it. */
   boolean hasAnsweredSinceInstall() {
-    return answeredSinceInstall || preparation.hasAnsweredSinceInstall();
+    return answeredSinceInstall;
+  }
+
+  /** Whether this member may yet install a prepared view (V17, V21). */
+  boolean mayTakeEarlyView() {
+    return preparation.rollCall() != null
+        || (phase.flushing() instanceof Flushing flushing && flushing.early());
   }
 
   boolean isUnderWay() {

@@ -104,7 +104,7 @@ final class Seat implements Surroundings {
     candidacy.rankAsJoiner(overlay.uplinkClass());
     rekey = new Rekey(station, group, tree, views, probation, this);
     farewells = new Farewells(views);
-    echoes = new StopEchoes(station, group, tree, views, farewells);
+    echoes = new StopEchoes(station, group, tree, views, farewells, rekey::mayTakeEarlyView);
     traffic = new Traffic(station, tree, views, rekey, farewells);
 
     reporter = new Reporter(station, group, tree, views, overlay.muster, probation, quarantine);

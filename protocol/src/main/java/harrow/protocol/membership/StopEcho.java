@@ -6,6 +6,7 @@ import harrow.protocol.frame.LeaveFrame.Total;
 import harrow.protocol.frame.SignedLeave;
 import harrow.protocol.frame.StopSums;
 import harrow.protocol.link.Channel;
+import harrow.protocol.roster.Roster;
 import harrow.protocol.station.Promised;
 import harrow.protocol.station.Station;
 import java.util.BitSet;
@@ -94,9 +95,10 @@ final class StopEcho {
 
   /**
    * Adds this member's tags, once it has the keys. Without the leaver's it abstains: the leaver
-   * then asks it alone, where a false tag would have it ask everybody.
+   * then asks it alone, where a false tag would have it ask everybody. Those whom a {@code later}
+   * view lists must do just that.
    */
-  void speak() {
+  void speak(Roster later) {
     Station station = tags.station();
     BitSet keyless = tags.keyless(tags.blockOf(leaver));
     if (!keyless.isEmpty() && station.exchanges.isSpent()) {
@@ -104,7 +106,7 @@ final class StopEcho {
     }
     if (!keyless.get(leaver)) {
       hasSpoken = true;
-      sums = sums.plus(tags.own(leaver));
+      sums = sums.plus(tags.own(leaver, later));
     } else {
       hasSpoken = station.agenda.due(beganUs + KEY_WAIT_US);
     }

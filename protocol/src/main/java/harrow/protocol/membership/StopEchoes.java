@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +57,7 @@ final class StopEchoes {
   private final Tree tree;
   private final Views views;
   private final Farewells farewells;
+  private final BooleanSupplier mayTakeEarlyView;
   private final Map<Long, OfView> byView = new LinkedHashMap<>();
 
   /** Neighbours' questions about a view that this member may be about to install. */
@@ -63,7 +65,14 @@ final class StopEchoes {
 
   private boolean hasLeft;
 
-  StopEchoes(Station station, String group, Tree tree, Views views, Farewells farewells) {
+  StopEchoes(
+      Station station,
+      String group,
+      Tree tree,
+      Views views,
+      Farewells farewells,
+      BooleanSupplier mayTakeEarlyView) {
+    this.mayTakeEarlyView = mayTakeEarlyView;
     this.station = station;
     this.group = group;
     this.tree = tree;
@@ -171,13 +180,20 @@ final class StopEchoes {
     underWay().forEach(this::advance);
   }
 
-  /** A view that has ended here is never opened again, which is what makes a tag true. */
+  /**
+   * A view that has ended here is never opened again, which is what makes a tag true. But a leaver
+   * cannot know whether an early call that it answered was decided, so the tag must show that too.
+   */
   private void advance(StopEcho echo) {
     long view = echo.tags().view();
     if (!echo.hasSpoken()) {
       echo.note(leavesBefore(view, echo.tags().roster()));
-      if (!(views.open() instanceof View open && open.id() == view)) {
-        echo.speak();
+      if (hasLeft) {
+        echo.speak(Roster.EMPTY);
+      } else if (views.current() instanceof View current && current.id() != view) {
+        echo.speak(current.roster());
+      } else if (views.open() == null && !mayTakeEarlyView.getAsBoolean()) {
+        echo.speak(Roster.EMPTY);
       }
     }
     echo.pass();

@@ -17,13 +17,19 @@ import org.jspecify.annotations.Nullable;
  * aggregate MACs under the pair keys, as receipts are (A2).
  */
 record StopTags(Station station, long view, Roster roster, int me) {
-  /** For the block of that place. Whoever this member has no key with gets a false tag. */
-  StopSums own(int place) {
+  /**
+   * For the block of that place. Whoever this member has no key with gets a false tag, and so does
+   * whoever is still listed in that later view.
+   */
+  StopSums own(int place, Roster later) {
     byte[] statement = statement();
     List<Integer> tags = new ArrayList<>();
     blockOf(place).stream()
-        .forEach(
-            each -> tags.add(keyWith(each) instanceof PairKey key ? (int) key.tag(statement) : 0));
+        .forEach(each ->
+            tags.add(
+                later.indexOf(roster.get(each)) < 0 && keyWith(each) instanceof PairKey key
+                    ? (int) key.tag(statement)
+                    : 0));
     BitSet signer = new BitSet();
     signer.set(me);
     return new StopSums(signer, tags);
