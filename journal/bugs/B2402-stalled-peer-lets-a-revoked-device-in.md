@@ -19,6 +19,6 @@ The cost: two or three devices that meet while a known peer is off have their ke
 
 All three also waited at any start. That made first joins and a twin's takeover miss their tests' limits, so a start now counts only for a device of an earlier run's views, and for 7 s.
 
-**What is left.** A node that has never shared a view with the device goes by the short wait. Three or more that were away together do too, and so does anybody after a stall of about 5 s. The longer wait broke the heal's 10 s for them, probably because a merge crosses several new edges in turn.
+The longer wait broke the heal's 10 s for larger sides, until it was [tied to the sign of a revoked device](../waiting-for-a-stalled-peer.md). That page says what is left.
 
-**Test.** `AskBeforeTrustTest.aPeerThatIsOnlyStalledIsWaitedFor`. `evenByThreeThatWereAwayTogether` is expected to fail.
+**Test.** `AskBeforeTrustTest.aPeerThatIsOnlyStalledIsWaitedFor`.

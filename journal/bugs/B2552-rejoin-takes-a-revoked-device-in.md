@@ -1,9 +1,11 @@
-# B2552: a node that left and joins again lets a revoked device in
+# B2552: a node that left and joined again let a revoked device in
 
-**Open.** Found by a model tester of the fixes. It is a part of [B2402](B2402-stalled-peer-lets-a-revoked-device-in.md).
+**Found by** a model tester of the fixes. It is a part of [B2402](B2402-stalled-peer-lets-a-revoked-device-in.md).
 
-**How it shows.** A node leaves a group, and is out of range while a member is revoked. It returns and joins while the peer that knows stalls for 3 s. It forms a view with the revoked device, which reads its message.
+**How it showed.** A node left a group, and was out of range while a member was revoked. It returned and joined while the peer that knew stalled for 3 s. It formed a view with the revoked device, which read its message.
 
-**Cause (read).** `Vetter.clears` waits long only after a sleep, or for a device that was lost. A fresh membership has lost nobody, so it goes by the short wait.
+**Cause.** The long wait was only for a device that this *membership* had lost, and a fresh one has lost nobody.
 
-**Test.** `AskBeforeTrustTest.andByOneThatLeftAndJoinsAgain` is expected to fail. The test before it, without the leave, passes.
+**Fix.** The node remembers whom any of its views has listed, and [waits for those](../waiting-for-a-stalled-peer.md). The cost: a rejoin in a group of two or three takes about 3.5 s longer while a peer is off.
+
+**Test.** `AskBeforeTrustTest.andByOneThatLeftAndJoinsAgain`.

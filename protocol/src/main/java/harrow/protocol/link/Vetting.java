@@ -1,5 +1,6 @@
 package harrow.protocol.link;
 
+import harrow.protocol.roster.Roster;
 import java.util.function.Predicate;
 
 /** Says whether the node has done what it can to hear of a device's revocation (R7). */
@@ -13,7 +14,7 @@ public interface Vetting {
   boolean clears(Link device, long sinceUs, boolean wasLost);
 
   /** Until now the node has shared a key with those devices. */
-  void onViewEnded(Predicate<Link> wasListed);
+  void onViewEnded(Roster former, Roster next, Predicate<Link> wasListed);
 
   /** Whether the node has just woken from so long a pause that its views vouch for nobody. */
   boolean hasSlept();

@@ -72,7 +72,7 @@ public final class Quarantine {
   /** The roster is empty when the member leaves. */
   public void onDecided(Roster next) {
     Roster former = roster;
-    vetting.onViewEnded(device -> lists(former, device));
+    vetting.onViewEnded(former, next, device -> lists(former, device));
     roster = next;
     admittedUs.keySet().removeIf(device -> lists(next, device));
   }

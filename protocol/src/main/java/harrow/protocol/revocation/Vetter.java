@@ -9,6 +9,7 @@ import harrow.protocol.frame.NodeFrame.Preamble;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
 import harrow.protocol.link.Vetting;
+import harrow.protocol.roster.Roster;
 import harrow.protocol.service.Service;
 import harrow.protocol.station.Promised;
 import harrow.protocol.station.Station;
@@ -19,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -61,6 +63,7 @@ public final class Vetter implements Service, Vetting {
   private final Supplier<List<Address>> remembered;
   private final Predicate<String> sharesView;
   private final Questions questions;
+  private final Partings partings = new Partings();
   private final Set<String> formerMembers;
   private final long startedUs;
 
@@ -219,7 +222,8 @@ public final class Vetter implements Service, Vetting {
   }
 
   @Override
-  public void onViewEnded(Predicate<Link> wasListed) {
+  public void onViewEnded(Roster former, Roster next, Predicate<Link> wasListed) {
+    partings.onMembers(former, next, station.nowUs());
     listedUs.keySet().removeIf(link -> !link.isLively());
     if (!hasSlept()) {
       links.all().stream()
@@ -265,15 +269,16 @@ public final class Vetter implements Service, Vetting {
             sinceUs);
     long countsFromUs =
         Math.min(Math.max(arrivalOf(device, wasLost), awakeUs), sinceUs + FRESH_US) + LAG_US;
-    if (!isAnswerComing(device, sinceUs)) {
+    boolean wasAway =
+        slept || wasLost || wasLostByRestart(device) || partings.includes(device.name());
+    BooleanSupplier mayBeStalled = () -> wasAway && mayBeStalled(unheard, device, sinceUs, slept);
+    // Once a sleeper is informed, its views vouch for their members again.
+    if (!isAnswerComing(device, sinceUs) && !(slept && mayBeStalled.getAsBoolean())) {
       for (Round round : rounds) {
         informedUs = round.isOverdue(station.agenda) ? round.askedUs : informedUs;
       }
       rounds.removeIf(round -> round.askedUs <= informedUs);
-      boolean wasAway = slept || wasLost || wasLostByRestart(device);
-      if (informedUs >= countsFromUs
-          && !isStale(informedUs)
-          && !(wasAway && mayBeStalled(unheard, device, sinceUs))) {
+      if (informedUs >= countsFromUs && !isStale(informedUs) && !mayBeStalled.getAsBoolean()) {
         clearedUs.put(device, station.nowUs());
         return true;
       }
@@ -406,17 +411,36 @@ public final class Vetter implements Service, Vetting {
     return formerMembers.contains(device.name()) && station.nowUs() - startedUs < RESTART_US;
   }
 
-  /** A stalled peer is as silent as one that is off. With few others to go by, it gets as long. */
-  private boolean mayBeStalled(List<Address> unheard, Link device, long sinceUs) {
-    return unheard.stream().anyMatch(this::isStillDialled)
-        && links.all().stream().filter(link -> link != device && isWitness(link)).count()
-            < WITNESSES
-        && !station.agenda.due(sinceUs + FRESH_US);
+  /**
+   * A stalled peer is as silent as one that is off. It gets as long as one whose answer is on its
+   * way if there are few others to go by, or if the device is the only one of the lost to be back,
+   * as a revoked one would be. The waits of one heal must not add up, though.
+   */
+  private boolean mayBeStalled(List<Address> unheard, Link device, long sinceUs, boolean slept) {
+    List<String> silent =
+        unheard.stream()
+            .filter(this::isStillDialled)
+            .map(peer -> links.at(peer) instanceof Link its ? its.name() : partings.nameAt(peer))
+            .filter(peer -> !peer.equals(device.name()))
+            .toList();
+    if (silent.isEmpty()) {
+      return false;
+    }
+    Predicate<Link> isInView = link -> !slept && sharesView.test(link.name());
+    List<Link> witnesses =
+        links.all().stream()
+            .filter(link -> link != device && !link.isRevoked())
+            .filter(isInView.or(link -> isCurrent(link, wokeUs) || hasAgreed(link, wokeUs)))
+            .toList();
+    boolean isBackAlone =
+        witnesses.stream().filter(isInView.negate()).noneMatch(it -> slept || isBack(it))
+            && !partings.wasHealing(sinceUs)
+            && !silent.stream().allMatch(it -> partings.outlasted(device.name(), it));
+    return (witnesses.size() < WITNESSES || isBackAlone) && !station.agenda.due(sinceUs + FRESH_US);
   }
 
-  private boolean isWitness(Link link) {
-    return !link.isRevoked()
-        && (sharesView.test(link.name()) || isCurrent(link, wokeUs) || hasAgreed(link, wokeUs));
+  private boolean isBack(Link link) {
+    return partings.includes(link.name()) || hasJustReturned(link) || wasLostByRestart(link);
   }
 
   private boolean isStillDialled(Address peer) {

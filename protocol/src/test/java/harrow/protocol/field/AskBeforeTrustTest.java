@@ -25,6 +25,7 @@ import harrow.testing.OpenBug;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -125,9 +126,7 @@ class AskBeforeTrustTest {
     meetBenFirst(away, stallMs * MS);
   }
 
-  /** Waiting in every heal of a larger group makes some take over 10 s. */
   @Test
-  @OpenBug(id = "B140", failsWith = "views with ben")
   void evenByThreeThatWereAwayTogether() {
     List<Machine> away =
         Stream.of("cho", "dan", "eve").map(name -> field.add(name, "camp")).toList();
@@ -138,13 +137,69 @@ class AskBeforeTrustTest {
     meetBenFirst(away, 4 * SECOND);
   }
 
+  /** Ben was stolen first, and the others went out of range later. */
+  @ParameterizedTest
+  @ValueSource(strings = {"camp", "hill"})
+  void andByASiteThatHadLostHimBeforeItWentAway(String site) {
+    List<Machine> away = IntStream.range(0, 6).mapToObj(i -> field.add("n" + i, site)).toList();
+    form(away);
+    field.cut((one, _) -> one == ben);
+    field.run(30 * SECOND);
+    field.cut((one, other) -> one == ben || (one == ana && other != ben));
+    revokeBen();
+
+    meetBenFirst(away, 4 * SECOND);
+  }
+
+  /** Its view still lists them, but they are as silent as ana. */
+  @Test
+  void andByOneThatWakesWhileTheRestAreOff() {
+    List<Machine> rest = Stream.of("dan", "eve").map(name -> field.add(name, "camp")).toList();
+    Machine cho = field.add("cho", "camp");
+    form(Stream.concat(rest.stream(), Stream.of(cho)).toList());
+    cho.sleep();
+    rest.forEach(Machine::kill);
+    revokeBen();
+
+    cho.wake();
+    meetBenFirst(List.of(cho), 3 * SECOND);
+  }
+
+  /** To wait so long for every newcomer would slow each join for as long as any peer is off. */
+  @Test
+  @OpenBug(id = "B140", failsWith = "views with ben")
+  void andByOneThatHasNeverSharedAViewWithHim() {
+    Machine cho = field.add("cho", "camp");
+    ana.start().join(GROUP);
+    cho.start(ana).join(GROUP);
+    field.awaitView(Promised.HEAL_US, List.of(ana, cho));
+    field.cut((one, _) -> one == cho);
+    revokeBen();
+
+    ben.start(cho).join(GROUP);
+    meetBenFirst(List.of(cho), 4 * SECOND);
+  }
+
+  @Test
+  void aPeerThatWasOffAlreadyDoesNotSlowAnothersReturn() {
+    List<Machine> rest = Stream.of("cho", "dan", "eve").map(it -> field.add(it, "camp")).toList();
+    form(rest);
+    ana.kill();
+    field.run(30 * SECOND);
+    field.cut((one, _) -> one == ben);
+    field.run(30 * SECOND);
+
+    field.heal();
+    field.await(Promised.HEAL_US, "ben hears them", () -> rest.stream().anyMatch(this::answersBen));
+    field.awaitView(3 * SECOND, Stream.concat(Stream.of(ben), rest.stream()).toList());
+  }
+
   @Test
   void byOneThatWasOnlyOutOfRange() {
     returnWhileAnaIsStalled(false);
   }
 
   @Test
-  @OpenBug(id = "B2552", failsWith = "views with ben")
   void andByOneThatLeftAndJoinsAgain() {
     returnWhileAnaIsStalled(true);
   }

@@ -8,6 +8,7 @@ import harrow.protocol.link.Link;
 import harrow.protocol.link.Vetting;
 import harrow.protocol.overlay.Quarantine;
 import harrow.protocol.overlay.Tree;
+import harrow.protocol.roster.Roster;
 import harrow.protocol.station.Promised;
 import harrow.protocol.station.Station;
 import java.util.List;
@@ -60,7 +61,7 @@ class QuarantineTest implements Vetting {
   }
 
   @Override
-  public void onViewEnded(Predicate<Link> wasListed) {}
+  public void onViewEnded(Roster former, Roster next, Predicate<Link> wasListed) {}
 
   @Override
   public boolean hasSlept() {
