@@ -16,13 +16,16 @@ import java.util.stream.Stream;
 /** An instruction, and what its device has said of it so far. */
 record Errand(Given given, Optional<Answer> answer) {
   static Errand of(Board board, Given given) {
-    if (board.crossing(given).filter(it -> it.rank().isAfter(given.rank())).isPresent()) {
-      String reason =
-          "its coordinator gave the opposite too, on the other side of a restore: give the one that you mean again";
-      return new Errand(
-          given, Optional.of(new Answer(given.stamp(), Answer.Result.OVERTAKEN, reason)));
-    }
-    return new Errand(given, board.answerTo(given));
+    return board.crossing(given).filter(it -> it.rank().isAfter(given.rank())).isPresent()
+        ? crossed(given, "on the other side of a restore")
+        : new Errand(given, board.answerTo(given));
+  }
+
+  private static Errand crossed(Given loser, String where) {
+    String reason =
+        "its coordinator gave the opposite too, " + where + ": give the one that you mean again";
+    return new Errand(
+        loser, Optional.of(new Answer(loser.stamp(), Answer.Result.OVERTAKEN, reason)));
   }
 
   /** For each group the latest that the device has not refused, and any later ones that it has. */
@@ -45,8 +48,12 @@ record Errand(Given given, Optional<Answer> answer) {
   }
 
   private Stream<Errand> crossedOn(Board board) {
-    boolean isHere = board.instructionsFor(instruction().device()).anyMatch(given::equals);
-    return board.crossing(given).filter(_ -> isHere).map(it -> of(board, it)).stream();
+    List<Given> here = board.instructionsFor(instruction().device()).toList();
+    return here.contains(given)
+        ? board.crossing(given).map(it -> of(board, it)).stream()
+        : here.stream()
+            .filter(it -> it.instruction().key().equals(instruction().key()) && reverses(it))
+            .map(it -> crossed(it, "at another site"));
   }
 
   /** One device's errands, and those of its former sites that say something beside them. */

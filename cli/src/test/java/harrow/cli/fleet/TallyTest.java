@@ -89,6 +89,21 @@ class TallyTest {
     assertThat(review().lines()).containsExactly("leave boats: done by ana");
   }
 
+  /** B2344: hq may have given the leave later, after a restore and by a slow clock. */
+  @Test
+  void soIsOneThatLostToWhatItsCoordinatorGaveAtAnotherSite() {
+    meet();
+    Instruction lost = new Instruction("ana", "boats", "hq", new Instruction.Leave(List.of()));
+    valley.board.take(new Board.Post(lost.key(), "hq", "1", lost.text(), 0));
+    String word = "{\"stamp\":\"2\",\"result\":\"done\",\"joins\":true,\"coordinator\":\"hq\"}";
+    valley.board.take(new Board.Post("obeyed+ana+boats", "ana", "2", word, 0));
+
+    assertThat(review().exitStatus()).isOne();
+    assertThat(review().lines().getFirst()).contains("leave boats: overtaken at ana", "again");
+    obeyed("hq", "3", new Instruction.Leave(List.of()));
+    assertThat(review().lines()).containsExactly("leave boats: done by ana");
+  }
+
   @Test
   void noInstructionIsLeftOutInSilenceHoweverMany() {
     Instruction.Wish wordy = new Instruction.Leave(Collections.nCopies(1000, "x".repeat(60)));
