@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.crypto.Credential;
 import harrow.crypto.CredentialFiles;
+import harrow.crypto.DeviceKey;
 import harrow.crypto.Revocation;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -158,6 +159,22 @@ class RevokedKeyTest {
 
     assertThat(run.err()).contains("a key keeps its name");
     assertThat(home.resolve("signed")).doesNotExist();
+  }
+
+  /** The request has no mark of a used key, as if an earlier version had made it. */
+  @ParameterizedTest
+  @ValueSource(strings = {"ca", "south"})
+  void aKeyThatWasRevokedByItsCredentialIsKnown(String signer) throws IOException {
+    succeed("init ~/ca");
+    succeed("appoint ~/ca north --groups ops --out ~ ben");
+    succeed(ISSUE.replace("~/ca", "~/north"));
+    succeed("revoke ~/ca --credential ~/keys/ben/credential --out ~");
+    succeed("appoint ~/ca south --groups ops --out ~ ben-south");
+    DeviceKey stolen = CredentialFiles.loadDeviceKey(home.resolve("keys/ben/device.key"));
+    CredentialFiles.saveRequest(home.resolve("request"), stolen.request("ben-" + signer));
+
+    assertThat(run("sign ~/" + signer + " --groups ops --out ~/signed ~/request").err())
+        .contains("revoked under the name 'ben'");
   }
 
   @Test

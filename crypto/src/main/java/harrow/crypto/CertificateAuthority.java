@@ -240,6 +240,14 @@ public final class CertificateAuthority {
     return revokeUnchecked(name);
   }
 
+  /** The same for that credential's name. Its key is noted, unless the name has one already. */
+  public Revocation revoke(Credential held) {
+    if (entryOf(held.name()).keys().isEmpty()) {
+      ledger.put(held.name(), entryOf(held.name()).withIssued(held));
+    }
+    return revokeUnchecked(held.name());
+  }
+
   /**
    * Voids every generation of a name. The statement does not depend on the ledger, so every copy
    * signs the same.

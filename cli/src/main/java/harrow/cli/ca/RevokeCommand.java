@@ -99,8 +99,8 @@ final class RevokeCommand implements Callable<Integer> {
         revoked.put(name, revokeByName(ca, name));
       }
       for (Path file : credentials) {
-        String name = CredentialFiles.loadCredential(file, ca.authority()).name();
-        revoked.put(name, ca.revokeUnchecked(name));
+        Revocation revocation = ca.revoke(CredentialFiles.loadCredential(file, ca.authority()));
+        revoked.put(revocation.name(), revocation);
       }
       open.recallIssued(spec.commandLine().getErr());
       List<Revocation> ends = deputyEnd.sign(ca, directory, out);
