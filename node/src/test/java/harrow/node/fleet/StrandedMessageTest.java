@@ -11,6 +11,7 @@ import harrow.node.clients.KeptRequest;
 import harrow.node.clients.Request;
 import harrow.node.fleet.Region.Device;
 import harrow.protocol.api.Payload;
+import harrow.store.PostReader;
 import harrow.testing.OpenBug;
 import java.nio.file.Path;
 import java.util.List;
@@ -23,13 +24,14 @@ import org.junit.jupiter.api.io.TempDir;
 class StrandedMessageTest {
   @AutoClose private Region region;
   private Device cho;
+  private Device ben;
   private Warrant warrant;
 
   @BeforeEach
   void loseTheGroupAsTheOnlyHolder(@TempDir Path dir) {
     region = new Region(dir, 1);
     cho = region.add("cho", "valley", "boats");
-    Device ben = region.add("ben", "port", "boats");
+    ben = region.add("ben", "port", "boats");
     cho.named = ben.named = List.of("ops", "boats");
     region.start();
     region.run(MINUTE);
@@ -56,10 +58,31 @@ class StrandedMessageTest {
   @Test
   @OpenBug(id = "B2345", failsWith = "the message or a gap")
   void evenIfADeputysEndHasRevokedTheEarlierCredential() {
-    byte[] end = region.ca.keepIfIssuedSince(warrant, Revocation.NO_DEPUTY).orElseThrow().encode();
-    cho.switchboard().protocol().revoke(region.nowUs, end);
+    endTheDeputy();
 
     assertItIsNotLostInSilence();
+  }
+
+  @Test
+  void itStillGetsOutIfTheGroupIsGrantedAgain() {
+    endTheDeputy();
+    region.cutOff.clear();
+    region.run(5 * MINUTE);
+
+    ben.installed =
+        ben.installed.under(region.ca.signAgain("ben", List.of("ops", "boats", ben.fleet())));
+    ben.named = List.of("ops", "boats");
+    ben.restart();
+    region.run(5 * MINUTE);
+
+    assertThat(cho.store.replicas.of("boats").kept().reader().after(null, Long.MAX_VALUE).entries())
+        .singleElement()
+        .isInstanceOf(PostReader.Message.class);
+  }
+
+  private void endTheDeputy() {
+    byte[] end = region.ca.keepIfIssuedSince(warrant, Revocation.NO_DEPUTY).orElseThrow().encode();
+    cho.switchboard().protocol().revoke(region.nowUs, end);
   }
 
   private void assertItIsNotLostInSilence() {
