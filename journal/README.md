@@ -64,6 +64,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [Streams begin with a digest of the revocations](revocation-digests.md)
 - [Naming the devices that trouble a group without being listed](unlisted-devices.md)
 - [Asking before trusting](asking-before-trusting.md)
+- [Waiting for a stalled peer](waiting-for-a-stalled-peer.md)
 - [A site that restarts](a-site-restarts.md)
 - [One attempt, or one node's word, is no proof](silence-and-one-word.md)
 - [One key for a name, revoked for ever](one-key-for-a-name.md)
@@ -305,9 +306,9 @@ The reports of the large runs are in [results/](results).
 - [B2533](bugs/B2533-address-taken-for-a-ditto-mark.md): a roster was refused for an address of two lines
 - [B2534](bugs/B2534-later-deputy-signs-a-revoked-key.md): a deputy signed a revoked key under a new name
 - [B2551](bugs/B2551-replaced-value-leaks-through-a-member-that-catches-up.md): a replaced value reached a newcomer through a member that was catching up
-- [B2552](bugs/B2552-rejoin-takes-a-revoked-device-in.md): a node that left and joins again lets a revoked device in
+- [B2552](bugs/B2552-rejoin-takes-a-revoked-device-in.md): a node that left and joined again let a revoked device in
 - [B2553](bugs/B2553-urgent-is-refused-for-another-groups-flood.md): urgent sends are refused for another group's normal flood
-- [B2560](bugs/B2560-leave-is-unconfirmed-long-after-a-fade.md): long after a harmless fade, a leave takes 5 s and is not confirmed
+- [B2560](bugs/B2560-leave-is-unconfirmed-long-after-a-fade.md): long after a harmless fade, a leave took 5 s and was not confirmed
 - [B2561](bugs/B2561-four-in-a-line-heal-late.md): four devices that heal in a line take more than 10 s
 - [B2562](bugs/B2562-caught-up-beside-a-damaged-store.md): beside a damaged store, a member was told that it had caught up while it lacked values
 
