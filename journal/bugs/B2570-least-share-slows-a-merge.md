@@ -20,7 +20,7 @@ It is a few kilobytes, and how they cost seconds was not traced. So the evidence
 **Wrong guesses.** The wait for a stalled peer ([B2402](B2402-stalled-peer-lets-a-revoked-device-in.md)) changed nothing in four draws. A pause for the change of view itself begins too late, and the same draws failed with it.
 
 **Fix.** Only credentials draw on their share on a far link that has been in touch for under 10 s. That pause comes once in 20 s at most, so links that flap starve nothing.
-The cost: on an uplink that messages fill, the store's exchange and the register begin up to 10 s later after a heal.
+The cost: on an uplink that messages fill, the store's exchange and the register begin up to 10 s later after a heal. [B2606](B2606-brief-contacts-starve-a-kept-order.md) has since excepted the store.
 
 **What is left.** The late merges that were looked at had their root at a dish, as they may at `ae18ae94`.
 

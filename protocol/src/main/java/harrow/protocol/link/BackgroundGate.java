@@ -86,14 +86,18 @@ final class BackgroundGate {
   }
 
   private boolean mayDrawOnUplink(Background kind, Waiter waiter, @Nullable String group) {
-    return (kind == Background.CREDENTIALS || !mayDelayAKey())
+    return (kind == Background.CREDENTIALS || !mayDelayAKey(kind))
         && agenda.due(uplink.leastShare(kind).paidUpUs())
         && (flow.roomOnLink(group, false) > 0 || hasTurn(waiter));
   }
 
   /** A merge and a flush must have a thin uplink to themselves (O14). */
-  private boolean mayDelayAKey() {
+  private boolean mayDelayAKey(Background kind) {
     if (agenda.nowUs() - link.inTouchSinceUs() < Promised.HEAL_US) {
+      if (kind == Background.STORE) {
+        // The exchange awaits the view, so this link's merge is over. Its contact may be brief.
+        return station.flushPause.isOn(agenda.nowUs());
+      }
       // A merge begins with the link's return, some seconds before any call for a key.
       station.mergePause.renew(agenda.nowUs());
     }

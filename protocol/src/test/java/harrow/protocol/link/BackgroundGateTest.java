@@ -121,6 +121,13 @@ class BackgroundGateTest {
     assertThat(bob.others).isPositive();
   }
 
+  @Test
+  void butTheStoreHasItsShareOfABriefContact() {
+    floodAfter(2 * SECOND, Background.STORE, 100 * MS, 8000);
+    network.run(7 * SECOND);
+    assertThat(bob.others).isPositive();
+  }
+
   private void flood(Background kind, long delayUs, int rate) {
     floodAfter(10 * SECOND, kind, delayUs, rate);
   }
