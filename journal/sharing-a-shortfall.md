@@ -8,7 +8,7 @@
 
 ## Why the slow group is slow
 
-1. **A small site pays for its roots.** A hash gives a convoy of two machines as many roots as a valley of twelve. Under seed 619 two slow convoys had 13 of 30, and the copies for other sites were about a quarter of what they sent.
+1. **A small site pays for its roots.** A hash gives a convoy of two machines as many roots as a valley of twelve. Under seed 619 two slow convoys had 13 of 30, and the copies for other sites were by our estimate a quarter of what they sent.
    [Moving a root](one-copy.md#the-roots-site) costs a view. Moving its far children does not.
 2. **Only one group gave way.** Each limit shrinks only when its own entries take over 3 s. The busiest group's went from 386 kB to 26, while a group with a sixth of its traffic kept 225.
 3. **Within that group, only one sender did.** Lanes took equal turns at the sequencer, so a standing queue was all the busiest sender's. Its messages waited up to 9 s for a number, where the group's queue was 2 to 3 s long.
@@ -36,6 +36,22 @@ Under seeds 3102 and 3108 it went from 10.1 to 4.5 s, and from 10.4 to 3.6. One 
 That senders keep their shares shows no gain of its own here. It rests on the trace.
 
 **The cost.** A group whose acknowledgements are slow for some other reason than load, on busy machines with wide uplinks, gives way for nothing. Each second beyond the first then adds one and a half to its waits. A hub adds a round trip for the sites that it feeds.
+
+## Ten fresh seeds
+
+**The bar of 10 s and no broken deadline is missed by one seed in ten.** The second row also has that day's [changes to splits](after-a-fault.md). No run missed a message or had a needless view.
+
+| wait p99, s | 7701 | 7702 | 7703 | 7704 | 7705 | 7706 | 7707 | 7708 | 7709 | 7710 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `2d320142` | 16.6 | 1.5 | 18.9 (2) | 1.5 | 3.1 | 2.2 | 6.0 (1) | 4.7 | 1.7 | 4.9 |
+| `945cbf8d` | 8.6 | 1.7 | **13.7 (2)** | 1.7 | 3.4 | 2.3 | 3.7 | 4.2 | 1.8 | 4.1 |
+
+Under 7703 the mean machine is 85% busy and the fullest 97%, and two splits were 0.3 s late. The fullest machines are no emptier than before, so the gain is in who waits.
+The three lightest seeds were also run with and without the hub. It costs them 10 to 45 ms of the median and 45 to 115 of the p99, since their roots' sites pass 85% and still keep up. A higher threshold was not tried.
+The survey's 32 networks from 887541480 had no failure, and a stretch of 1.21 and 6.37 for 1.19 and 6.46. Nothing here has run on real machines.
+
+**What stands in the way.** Small groups still pass a full link first, so they see less delay and give way too little. And after a view that ends overdue, the busy group's own limit falls below what O21 would allow it.
+Serving the oldest group first, and a floor under that limit, were drafted and have no measurement.
 
 ## Wrong guesses, and what was not kept
 
