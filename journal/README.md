@@ -1044,6 +1044,8 @@ Their pages were written while they were open.
 - [B2604](bugs/B2604-hung-disk-and-a-new-view-stop-the-bridge.md): a hung disk and a change of view stopped a bridge's plain publications
 - [B2605](bugs/B2605-watcher-blames-a-disk-that-has-recovered.md): a watcher went on blaming a disk that had recovered
 - [B2606](bugs/B2606-brief-contacts-starve-a-kept-order.md): brief contacts over a busy uplink starved a kept order
+- [B2620](bugs/B2620-netcheck-repeats-an-old-size.md): `netcheck` repeats the size of a path that has shrunk
+- [B2621](bugs/B2621-polite-stop-repeats-kept-messages.md): a polite stop of the bridge repeats kept messages
 - [B2680](bugs/B2680-a-verdict-restarts-a-search.md): a verdict in one group restarted the search in the others
 - [B2681](bugs/B2681-quiet-links-wait-for-a-beat.md): a link of moderate traffic waited a whole beat longer for its verdict
 - [B2682](bugs/B2682-sends-sealed-for-a-lost-sequencer.md): sends were sealed for a sequencer that was known to be lost
