@@ -10,4 +10,6 @@
 
 **Cost.** After a pause, a burst of large publications needs a few round trips to reach the whole window. A link that suddenly turns thin must still drain one whole window. Below about 10 kbit/s, 32 KiB and one large publication still outlast a hold.
 
-**Test.** `WindowTest`.
+**Left.** Each group may have one publication open, and the groups share the link. A model tester's six cameras in six groups, on 96 kbit/s, had 11 of another sender's 14 lines refused. One bound for all groups was not built: a group whose sends are held would then stop the others.
+
+**Test.** `WindowTest`. For what is left, its `soIsOneThatSeveralGroupsShare` is expected to fail.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harrow.client.Outcome;
 import harrow.client.Put;
 import harrow.client.Stamp;
+import harrow.testing.OpenBug;
 import io.netty.handler.codec.mqtt.MqttProperties;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +30,16 @@ class WindowTest extends Rig {
       pass(frameMs);
       sent.get(confirmed).outcome().complete(STABLE);
     }
+  }
+
+  @Test
+  @OpenBug(id = "B2520", failsWith = "ms of backlog")
+  void soIsOneThatSeveralGroupsShare() {
+    int frameMs = 3300;
+    for (int group = 0; group < 6; group++) {
+      film("g" + group);
+    }
+    assertThat(sent.size() * frameMs).as("ms of backlog").isLessThan(15_000);
   }
 
   @Test
@@ -87,12 +98,16 @@ class WindowTest extends Rig {
   }
 
   private void film() {
+    film("g");
+  }
+
+  private void film(String group) {
     byte[] frame = new byte[FRAME_BYTES];
     Arrays.fill(frame, (byte) 'x');
     for (int i = 0; i < 100; i++) {
       broker.publish(
           "camera",
-          new Publication("g", frame, 1, false, MqttProperties.NO_PROPERTIES, ""),
+          new Publication(group, frame, 1, false, MqttProperties.NO_PROPERTIES, ""),
           _ -> {});
     }
   }
