@@ -259,7 +259,7 @@ public final class Link implements Channel {
     }
   }
 
-  /** L7: another node has given the peer up. That alone is no verdict here. */
+  @Override
   public void onReportedDown() {
     watch.onReportedDown();
     links.activate(this);
@@ -374,7 +374,7 @@ public final class Link implements Channel {
     return reachability.isDown();
   }
 
-  /** A link stays down until it is next used, so an older verdict says nothing of this fault. */
+  @Override
   public boolean wasJustGivenUp() {
     return isDown() && agenda.nowUs() - poller.verdictUs < Promised.SPLIT_US;
   }
