@@ -36,19 +36,11 @@ public final class Bundle {
     this.encoded = encoded;
   }
 
-  static Bundle sign(SigningKey authority, List<Credential> credentials) {
-    return sign(authority, credentials, PLAIN);
-  }
-
   /**
    * A key's test costs more than a signature's check, and each device would make it at each start.
    */
-  static Bundle signForDevices(SigningKey authority, List<Credential> credentials) {
-    boolean areSound = credentials.stream().allMatch(Credential::hasSoundKey);
-    return sign(authority, credentials, areSound ? OF_SOUND_KEYS : PLAIN);
-  }
-
-  private static Bundle sign(SigningKey authority, List<Credential> credentials, byte version) {
+  static Bundle sign(SigningKey authority, List<Credential> credentials) {
+    byte version = credentials.stream().allMatch(Credential::hasSoundKey) ? OF_SOUND_KEYS : PLAIN;
     List<byte[]> parts = credentials.stream().map(Credential::encode).toList();
     int size = 1 + parts.stream().mapToInt(part -> Short.BYTES + part.length).sum();
     ByteBuffer fields = ByteBuffer.allocate(size).put(version);

@@ -69,7 +69,7 @@ public final class Preloads {
   }
 
   Bundle sign(BitSet chosen) {
-    return Bundle.signForDevices(key, chosen.stream().mapToObj(credentials::get).toList());
+    return Bundle.sign(key, chosen.stream().mapToObj(credentials::get).toList());
   }
 
   private BitSet meeting(String glob) {

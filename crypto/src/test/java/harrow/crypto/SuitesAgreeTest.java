@@ -60,7 +60,7 @@ class SuitesAgreeTest {
 
   private static Credential preloaded(Credential credential) {
     SigningKey authority = new SigningKey(Secret.of(new byte[Secret.BYTES]));
-    return Bundle.signForDevices(authority, List.of(credential)).credentials().getFirst();
+    return Bundle.sign(authority, List.of(credential)).credentials().getFirst();
   }
 
   private static Credential credentialFor(byte[] key) {
