@@ -97,6 +97,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [Deep trees, and `storm-4000` on 1,000 machines](deep-trees.md)
 - [Forwarders: choose them by machine, and move few children](forwarders.md)
 - [Ten nodes to a core](ten-to-a-core.md)
+- [A cold node joins first](joining-first.md)
 - [One copy for each machine](one-copy.md)
 - [Remote roots: hand over while the group forms](remote-roots.md)
 - [A root that keeps coming back](flapping.md)
@@ -1046,6 +1047,7 @@ Their pages were written while they were open.
 - [B2606](bugs/B2606-brief-contacts-starve-a-kept-order.md): brief contacts over a busy uplink starved a kept order
 - [B2620](bugs/B2620-netcheck-repeats-an-old-size.md): `netcheck` repeats the size of a path that has shrunk
 - [B2621](bugs/B2621-polite-stop-repeats-kept-messages.md): a polite stop of the bridge repeats kept messages
+- [B2640](bugs/B2640-register-grows-with-every-start.md): the register grew with every start
 - [B2680](bugs/B2680-a-verdict-restarts-a-search.md): a verdict in one group restarted the search in the others
 - [B2681](bugs/B2681-quiet-links-wait-for-a-beat.md): a link of moderate traffic waited a whole beat longer for its verdict
 - [B2682](bugs/B2682-sends-sealed-for-a-lost-sequencer.md): sends were sealed for a sequencer that was known to be lost
