@@ -10,7 +10,7 @@ Three that had been away together counted each other as witnesses, though none h
 | all, if no peer outside the view has answered | none failed | Every restart in a large fleet would take 5 s, since some device is always off. |
 | only if a peer that was lost within 5 s of the device is silent | none failed | It misses the likeliest case: the device was stolen first, and the others went away later. |
 | the same, until two such peers have answered | none failed | The same. With the next rule, asking for two made a heal in `ConfirmedLeaveTest` late. |
-| **all, unless the silent peers were lost before the device** | | Chosen. While those peers were silent the view listed the device anyway. |
+| **all, unless the silent peers were lost before the device** | none failed | Chosen. While those peers were silent the view listed the device anyway. |
 
 The waits of one heal must not add up, so a node whose view has regained members within 10 s goes by the short wait. `Partings` keeps the times. The first form also waited for the device's own former address, which made a twin's takeover miss its 10 s.
 `merge-storm`'s slowest heal stays at 6.0 s (one draw).

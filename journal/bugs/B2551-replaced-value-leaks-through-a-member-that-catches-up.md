@@ -12,4 +12,4 @@
 
 **What is left.** A member that holds the value as current still gives it if it is cut off from the replacement, which no design can avoid, or has not fetched that within 10 s. A longer wait would let one thin link or silent member keep every newcomer without values, and the members of a ring would wait for each other.
 
-**Test.** `WithheldValuesTest.norDoesOneThatIsStillCatchingUp` and `norOneThatMetTheNewcomerFirst`.
+**Test.** `WithheldValuesTest.norDoesOneThatIsStillCatchingUp` and `norOneThatMetTheNewcomerFirst`. `howeverSlowlyItCatchesUp` is expected to fail.

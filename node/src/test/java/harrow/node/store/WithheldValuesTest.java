@@ -11,6 +11,7 @@ import harrow.store.Held;
 import harrow.store.RecordKind;
 import harrow.store.Replica;
 import harrow.store.SignedRecord;
+import harrow.testing.OpenBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -201,6 +202,19 @@ class WithheldValuesTest {
   void norDoesOneThatIsStillCatchingUp(boolean hadTheSecrets) {
     Node away = missAClearing(hadTheSecrets);
     Node later = arrive("later", away);
+    camp.nextView();
+    camp.link(hq, away);
+    assertNoLeak(away, later);
+  }
+
+  @Test
+  @OpenBug(id = "B2551", failsWith = "pieces with a secret")
+  void howeverSlowlyItCatchesUp() {
+    Node away = missAClearing(true);
+    Node later = arrive("later", away);
+    // For a while nothing gets through from hq.
+    long mendedUs = camp.nowUs + 15 * SECOND;
+    hq.tamper = piece -> camp.nowUs < mendedUs ? new byte[0] : piece;
     camp.nextView();
     camp.link(hq, away);
     assertNoLeak(away, later);
