@@ -32,7 +32,7 @@ A build that logged every member's place each second showed two causes in the ru
 | --- | --- | --- | --- |
 | before | 0; 0 | 1.5; 4.4 | 4,017; 2,529 |
 | any fit child will do, and a root stands aside at a merge | 0 | 1.0 | 7,405; 0 |
-| a root stands aside at any view (kept) | 0; 0; 0; 0; 0 | 0.7 to 1.6 | |
+| a root stands aside at any view (since narrowed: not at one that [only loses members](bugs/B2685-a-starved-root-makes-a-crash-late.md)) | 0; 0; 0; 0; 0 | 0.7 to 1.6 | |
 
 Those five had a load of 26 to 45 on 32 cores. **Five more, at loads of 77 to 174, missed 0; 4,183; 0; 11,868 and 4,724.** The two failures that were read had over 4,000 waiting before the first crash, and so before the root could move. In the worst, a client was also put out as slow. A last five, at loads of 16 to 51, missed nothing in four and 184 in one. Their longest waits were 45 to 72 s, against 9 to 46 s in the first five; whether later changes or the machine did that is not known.
 

@@ -8,4 +8,4 @@
 
 **Fix.** A root counts only the children that have not been starved for 5 s (T13). With [B1055](B1055-flush-had-one-share-of-the-checks.md), that test fails none of 200 draws, where it failed 2 of 100.
 
-**Test.** `StarvedMemberTest.itStaysIfTheOthersHaveOnlyAQuietMoment`.
+**Test.** `StarvedMemberTest.itStaysIfTheOthersHaveOnlyAQuietMoment`. Its leave has counted as a split since [B2685](B2685-a-starved-root-makes-a-crash-late.md), so it is `soItDoesIfSomebodyJoinsInThatMoment` that needs this fix.

@@ -12,4 +12,4 @@
 
 **A wrong guess.** The model first broke `confirmedLeave`, since it let a member answer such a call as an ordinary one, which the code never does. It now tells V21's calls from V23's, and holds in 4,375,392 states.
 
-**Test.** `LineTest.evenLongAfterAFade`. It had asked that each pause of 700 ms leave the view alone, which is not promised, and is not so for one member in most draws. It now asks that of four pauses in six. `ConfirmedLeaveTest.norIfTheLeaverHadOnlyAnsweredAnEarlyCall` fails without the members' part.
+**Test.** `LineTest.evenLongAfterAFade`. It had asked that each pause of 700 ms leave the view alone, which is not promised, and is not so for one member in most draws. It now asks that of four pauses in six, and `soItIsAfterTheLongestPromisedFade` asks it of all six at 500 ms. `ConfirmedLeaveTest.norIfTheLeaverHadOnlyAnsweredAnEarlyCall` fails without the members' part.

@@ -73,7 +73,12 @@ class ManyHolesTest extends KeptCamp {
     deliver(ana, send(ana, "next"), bo);
     camp.runFor(12 * SECOND);
 
-    assertThat(told(bo)).filteredOn(word -> !word.equals("x")).contains("next");
+    List<String> told = told(bo);
+    assertThat(told)
+        .filteredOn(word -> word.equals("x") || word.equals("next"))
+        .hasSize(5401)
+        .endsWith("next");
+    assertThat(told.subList(told.indexOf("next") + 1, told.size())).isSubsetOf("gap [ana]");
   }
 
   /**

@@ -221,6 +221,13 @@ class WithheldValuesTest {
   }
 
   @Test
+  void norOneThatMeetsBothAtOnceWithoutANewView() {
+    Node away = missAClearing(false);
+    camp.link(hq, away);
+    assertNoLeak(away, arrive("later", away));
+  }
+
+  @Test
   void norOneThatMetTheNewcomerFirst() {
     Node away = missAClearing(false);
     Node later = arrive("later", away);

@@ -22,6 +22,11 @@ class LineTest {
   }
 
   @Test
+  void soItIsAfterTheLongestPromisedFade() {
+    leaveAfterFades(500 * MS);
+  }
+
+  @Test
   void evenLongAfterAFade() {
     leaveAfterFades(700 * MS);
   }
@@ -64,7 +69,9 @@ class LineTest {
       leaver.join(GROUP);
     }
     // A pause beyond the promised fade may end the view, and then leaves nothing to test.
-    assertThat(harmless).as("fades that the view outlasts").isGreaterThan(fadeUs == 0 ? 5 : 3);
+    assertThat(harmless)
+        .as("fades that the view outlasts")
+        .isGreaterThan(fadeUs <= 500 * MS ? 5 : 3);
   }
 
   /** After the heal each hears those within so many places of it. A fifth is off. */

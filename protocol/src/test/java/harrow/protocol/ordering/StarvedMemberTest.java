@@ -124,20 +124,21 @@ class StarvedMemberTest {
   @Test
   void itStaysIfTheOthersHaveOnlyAQuietMoment() {
     form();
-    SlowMachine root = senders.getLast();
-    List<String> own =
-        GROUPS.stream().filter(group -> root.internals().view(group).isSequencer()).toList();
-    senders.forEach(each -> each.awayUs = 400 * MS);
-    restarts = false;
-    offer(40);
+    assertRootStaysInAQuietMoment(groupsOfTheSlowRoot(), this::visitorLeaves, senders.size());
+  }
 
-    senders.forEach(each -> each.awayUs = each == root ? each.awayUs : 0);
-    network.run(SECOND);
-    GROUPS.forEach(group -> visitor.engine().leave(network.nowUs(), group, "asked"));
+  /** A leave counts as a split, through which a root stays anyway. A join does not. */
+  @Test
+  void soItDoesIfSomebodyJoinsInThatMoment() {
+    form();
+    // It also inherits the visitor's groups, which the visitor rightly takes back.
+    List<String> own = groupsOfTheSlowRoot();
+    visitorLeaves();
     network.run(10 * SECOND);
+    assertThat(GROUPS)
+        .allMatch(group -> senders.getLast().view(group).members().size() == senders.size());
 
-    assertThat(own).isNotEmpty().allMatch(group -> root.internals().view(group).isSequencer());
-    assertThat(own).allMatch(group -> root.view(group).members().size() == senders.size());
+    assertRootStaysInAQuietMoment(own, this::visitorJoins, senders.size() + 1);
   }
 
   @Test
@@ -148,6 +149,37 @@ class StarvedMemberTest {
     offer(40);
 
     assertThat(evictions).as("views without it").isZero();
+  }
+
+  private List<String> groupsOfTheSlowRoot() {
+    SlowMachine root = senders.getLast();
+    return GROUPS.stream().filter(group -> root.internals().view(group).isSequencer()).toList();
+  }
+
+  private void assertRootStaysInAQuietMoment(List<String> own, Runnable change, int members) {
+    SlowMachine root = senders.getLast();
+    senders.forEach(each -> each.awayUs = 400 * MS);
+    restarts = false;
+    offer(40);
+
+    senders.forEach(each -> each.awayUs = each == root ? each.awayUs : 0);
+    network.run(SECOND);
+    change.run();
+    network.run(10 * SECOND);
+
+    assertThat(own)
+        .as("groups that it must still number")
+        .isNotEmpty()
+        .allMatch(group -> root.internals().view(group).isSequencer());
+    assertThat(own).allMatch(group -> root.view(group).members().size() == members);
+  }
+
+  private void visitorJoins() {
+    GROUPS.forEach(group -> visitor.engine().join(network.nowUs(), group));
+  }
+
+  private void visitorLeaves() {
+    GROUPS.forEach(group -> visitor.engine().leave(network.nowUs(), group, "asked"));
   }
 
   private void starveAndDrain() {
@@ -186,7 +218,7 @@ class StarvedMemberTest {
         visitor.kill();
       } else if (restarts && step % 80 == 79) {
         visitor.boot(settings, Entropy.seeded(Draw.seed(step)));
-        GROUPS.forEach(group -> visitor.engine().join(network.nowUs(), group));
+        visitorJoins();
       }
       for (int i = 0; i < perSecond / 20; i++) {
         offered++;

@@ -51,7 +51,12 @@ class StarvedHeadTest {
     int views = root.views;
 
     camp.nodes.getLast().kill();
-    camp.chat(2 * Promised.SPLIT_US);
+    camp.chat(Promised.SPLIT_US);
+    assertThat(camp.nodes.subList(0, camp.nodes.size() - 1))
+        .extracting(survivor -> survivor.viewSize)
+        .as("the survivors' views at the deadline")
+        .containsOnly(camp.nodes.size() - 1);
+    camp.chat(Promised.SPLIT_US);
 
     assertThat(root.viewSize).isEqualTo(camp.nodes.size() - 1);
     assertThat(root.views).isEqualTo(views + 1);
@@ -63,6 +68,7 @@ class StarvedHeadTest {
     Camp.Node last = camp.nodes.getLast();
     camp.nodes.forEach(other -> camp.cut(last, other));
     camp.chat(Promised.SPLIT_US);
+    assertThat(root.internals().view(Camp.GROUP).isSequencer()).as("before the heal").isTrue();
 
     camp.network.heal();
     camp.chat(Promised.HEAL_US);
