@@ -8,6 +8,6 @@
 
 **Fix.** `EndedWord` names all that has ended from the lowest number on, and the reply stops in that feed where the word no longer fits. The next ask goes on from there. What has ended within the fold counts as expired.
 
-**Cost.** A device that lacks only a replaced message from within the fold gets a needless `expired`. It must have gone without word of it through a thousand further stretches of expiries.
+**Cost.** A device that lacks only a replaced message from within the fold gets a needless `expired`. It must have gone without word of it through a thousand further stretches of expiries. That reason is untrue, so it is [an open defect](../../docs/defects.md#kept-messages-are-lost-repeated-or-out-of-order).
 
 **Test.** `KeyedBacklogTest.howeverLargeTheBacklog`, and the one after it with 40,000.

@@ -8,6 +8,8 @@
 
 **Fix.** The next ask goes on after the last message that came. A window bears its feed's fingerprint, and the walk ends as soon as the holder's is the same. A listing that has cleared a stretch is followed by the next question at once.
 
+**What is left.** 74020293 still fails. All arrives, but only after 4,830 s, since with `--small` an ask fills one hole.
+
 **Cost.** One byte for each feed in an ask, and nine for one with windows.
 
 **Test.** `ManyHolesTest.aFeedThatAgreesIsNotComparedWindowByWindow`, and the one after it.

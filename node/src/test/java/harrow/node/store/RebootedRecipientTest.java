@@ -4,6 +4,7 @@ import static harrow.protocol.station.Agenda.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harrow.node.store.Camp.Node;
 import harrow.protocol.api.Payload;
 import harrow.store.Tokens;
 import harrow.store.kept.Body;
@@ -16,17 +17,27 @@ import org.junit.jupiter.api.Test;
 class RebootedRecipientTest extends KeptCamp {
   @Test
   void aRepeatIsToldOnce() throws IOException {
-    assertToldOnce(0);
+    assertToldOnce(0, bo);
   }
 
   @Test
   @OpenBug(id = "B2186", failsWith = "(?s)both copies.*\"go\", \"go\"")
   void soIsOneFromAClockThatIsDaysFast() throws IOException {
-    assertToldOnce(48L * HOUR_S * SECOND);
+    assertToldOnce(48L * HOUR_S * SECOND, bo);
   }
 
-  private void assertToldOnce(long authorsErrorUs) throws IOException {
-    deliver(ana, sendOnce(), bo);
+  /** By its uptime, cy knows that the token has not run out. */
+  @Test
+  @OpenBug(id = "B2186", failsWith = "(?s)both copies.*\"go\", \"go\"")
+  void orBesideAHolderThatHasNotRebooted() throws IOException {
+    assertToldOnce(48L * HOUR_S * SECOND, bo, cy);
+  }
+
+  private void assertToldOnce(long authorsErrorUs, Node... holders) throws IOException {
+    LivePost first = sendOnce();
+    for (Node holder : holders) {
+      deliver(ana, first, holder);
+    }
     bo.reboot();
     empty(ana, authorsErrorUs);
     var _ = sendOnce();
