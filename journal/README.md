@@ -1055,3 +1055,4 @@ Their pages were written while they were open.
 - [B2684](bugs/B2684-a-cut-site-stops-a-busy-group.md): a site that was cut off stopped a busy group until the verdict
 - [B2685](bugs/B2685-a-starved-root-makes-a-crash-late.md): a starved root took two views over one crash, and missed the deadline
 - [B2686](bugs/B2686-a-search-gives-up-on-a-starved-member.md): a search gave up on a starved member before its next cycle
+- [B2710](bugs/B2710-vetting-makes-a-narrow-heal-late.md): the longer wait for a stalled peer made a heal through one pair late

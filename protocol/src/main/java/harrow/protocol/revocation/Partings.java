@@ -16,6 +16,9 @@ final class Partings {
   /** Overflow forgets the earliest. */
   private static final int MAX_KEPT = 2 * Promised.MAX_MEMBERS;
 
+  /** A link to so few is found within a second or two. */
+  private static final int FEW = 4;
+
   private record Parting(Contact contact, long atUs) {}
 
   private final LinkedHashMap<String, Parting> byName = new LinkedHashMap<>();
@@ -47,6 +50,18 @@ final class Partings {
   /** Whether a view went on listing that device for long after it had lost that peer. */
   boolean outlasted(String device, String peer) {
     return partedUs(device) > partedUs(peer) + Promised.SPLIT_US;
+  }
+
+  /**
+   * Whether that device was lost with a whole side. It may then be the one link to that side, and
+   * finding it has taken all the time that the heal could spare (T8).
+   */
+  boolean wentWithMany(String device) {
+    long atUs = partedUs(device);
+    return byName.values().stream()
+            .filter(it -> Math.abs(it.atUs - atUs) < Promised.SPLIT_US)
+            .count()
+        > FEW;
   }
 
   private long partedUs(String device) {

@@ -435,6 +435,7 @@ public final class Vetter implements Service, Vetting {
     boolean isBackAlone =
         witnesses.stream().filter(isInView.negate()).noneMatch(it -> slept || isBack(it))
             && !partings.wasHealing(sinceUs)
+            && !partings.wentWithMany(device.name())
             && !silent.stream().allMatch(it -> partings.outlasted(device.name(), it));
     return (witnesses.size() < WITNESSES || isBackAlone) && !station.agenda.due(sinceUs + FRESH_US);
   }
