@@ -33,3 +33,8 @@ In 348 a device got only a gap, and its one witness had a slow disk. Promise 9 a
 
 Of the 112 scripts that showed the known bugs on real processes, 109 pass at 0970123c, five at a time on four busy cores. One of the rest is [no bug](not-bugs.md).
 The others, a SIGTERM one second after a start (B514) and a starved node among crashes, depend on having cores of their own. They were not repeated on idle ones.
+
+## A planted fault that one seed could hide
+
+`PlantedDataPathTest.aLinkThatRepairsNoMessagesIsCaught` asked that messages be missed under seed 1. The stalled view's end sends them again, and now and then that is in time: under one seed of five before the changes to a backlog's order, and two after.
+Such a run still fails, by its needless view. The test now asks that each of three seeds fail, and that messages be missed under one at least.

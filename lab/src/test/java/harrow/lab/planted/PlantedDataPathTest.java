@@ -11,6 +11,7 @@ import harrow.lab.report.Measurements;
 import harrow.lab.report.Report;
 import harrow.lab.scenario.ScenarioParser;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The checker sees mistakes in a link's recovery from loss, and in the receipts. */
@@ -36,15 +37,24 @@ class PlantedDataPathTest {
     assertThat(report.passed()).isTrue();
   }
 
-  /** A change of view sends again all that was lost, so a split would hide this fault. */
+  /**
+   * A change of view sends again all that was lost, so a split would hide this fault. So can the
+   * end of the stalled view, under some seeds, and then only that needless view shows it.
+   */
   @Test
   void aLinkThatRepairsNoMessagesIsCaught() {
     assertThat(run(CALM).passed()).isTrue();
 
-    Report report = run(CALM, Fault.LOST_MESSAGES_COUNT_AS_ARRIVED);
+    List<Report> reports =
+        IntStream.rangeClosed(1, 3)
+            .mapToObj(seed -> CALM.replace("seed = 1", "seed = " + seed))
+            .map(scenario -> run(scenario, Fault.LOST_MESSAGES_COUNT_AS_ARRIVED))
+            .toList();
 
-    assertThat(report.messages().missed()).isPositive();
-    assertThat(report.violations().get(Promise.NODE_FAILURE.key())).isZero();
+    assertThat(reports).noneMatch(Report::passed);
+    assertThat(reports).anyMatch(report -> report.messages().missed() > 0);
+    assertThat(reports)
+        .allMatch(report -> report.violations().get(Promise.NODE_FAILURE.key()) == 0);
   }
 
   @Test
