@@ -19,10 +19,11 @@ final class Heal {
 
   private final Runnable askNode;
 
-  /** The filters that await the node's present answer, and those that await its next. */
-  private Map<Session, Set<String>> waiting = new LinkedHashMap<>();
+  /** The filters that await the node's present answer, each with the time its patience ends. */
+  private Map<Session, Map<String, Long>> waiting = new LinkedHashMap<>();
 
-  private Map<Session, Set<String>> later = new LinkedHashMap<>();
+  /** Those that await its next. They were made since it was asked, so they have patience left. */
+  private Map<Session, Map<String, Long>> later = new LinkedHashMap<>();
 
   private boolean isUnasked;
   private long dueMs = NEVER;
@@ -42,8 +43,8 @@ final class Heal {
     }
     if (dueMs != NEVER) {
       (isUnasked ? later : waiting)
-          .computeIfAbsent(session, _ -> new LinkedHashSet<>())
-          .add(filter);
+          .computeIfAbsent(session, _ -> new LinkedHashMap<>())
+          .putIfAbsent(filter, nowMs + PATIENCE_MS);
     }
     return dueMs != NEVER;
   }
@@ -64,19 +65,33 @@ final class Heal {
     prune(waiting, exists);
     prune(later, exists);
     if (nowMs >= dueMs) {
-      Map<Session, Set<String>> due = waiting;
+      Map<Session, Map<String, Long>> due = waiting;
       waiting = later;
       later = new LinkedHashMap<>();
       dueMs = NEVER;
       if (!waiting.isEmpty()) {
         ask(nowMs);
       }
-      due.forEach(serve);
+      due.forEach((session, filters) -> serve.accept(session, filters.keySet()));
     }
+    takeOverdue(nowMs).forEach(serve);
   }
 
-  private static void prune(Map<Session, Set<String>> filters, Predicate<Session> exists) {
+  private Map<Session, Set<String>> takeOverdue(long nowMs) {
+    Map<Session, Set<String>> overdue = new LinkedHashMap<>();
+    waiting.forEach((session, filters) ->
+        filters.forEach((filter, untilMs) -> {
+          if (nowMs >= untilMs) {
+            overdue.computeIfAbsent(session, _ -> new LinkedHashSet<>()).add(filter);
+          }
+        }));
+    waiting.forEach((_, filters) -> filters.values().removeIf(untilMs -> nowMs >= untilMs));
+    return overdue;
+  }
+
+  private static void prune(Map<Session, Map<String, Long>> filters, Predicate<Session> exists) {
     filters.keySet().removeIf(exists.negate());
-    filters.forEach((session, all) -> all.removeIf(filter -> !session.subscriptions.has(filter)));
+    filters.forEach(
+        (session, all) -> all.keySet().removeIf(filter -> !session.subscriptions.has(filter)));
   }
 }

@@ -234,6 +234,28 @@ class RetainedTest extends Rig {
     assertThat(heard()).isEqualTo(retained("4.2"));
   }
 
+  /** B2714. */
+  @Test
+  void aSubscriptionBehindAnotherHealsWaitCountsItsMinuteFromWhenItWasMade() {
+    live(value(1, "4.2"));
+    heal();
+    connect(CONNECT_3 + subscribe("g/#"));
+    var first = channel;
+    pass(6_000);
+    heal();
+    connect(ANONYMOUS + subscribe("g/#"));
+
+    pass(Heal.PATIENCE_MS - 6_000);
+    assertThat(heard(first)).isEqualTo(retained("4.2"));
+    pass(6_000 - 1);
+    assertThat(heard()).isEmpty();
+    pass(1);
+    assertThat(heard()).isEqualTo(retained("4.2"));
+
+    broker.on(new StoreEvent.CaughtUp("g"));
+    assertThat(heard()).isEmpty();
+  }
+
   private void heal() {
     broker.on(new Event.Gap("g", "v", "merge", List.of("b")));
   }

@@ -1,0 +1,13 @@
+# B2714: a new MQTT subscription waits two minutes after two heals
+
+**Found by** the model tester of this round's fixes. It came with the fix of [B2204](B2204-stale-values-after-a-heal.md).
+
+**How it showed.** A second member came back while the first one's values were still arriving over 64 kbit/s. A client that subscribed then waited 114 s for a value that the node had always had. The promise is a minute at most.
+
+**Cause.** `Heal` kept one deadline, for its question to the node. A subscription that needed the next question began its minute only when the first was over.
+
+**Fix.** Each held subscription also has a deadline of its own, a minute after it was made. One that joins a wait which is under way still ends with it, and so sooner. The cost is that a subscription behind two heals can get an old value first, as any can after its minute.
+
+**Left.** A held subscription hears each of the other side's values twice, as news and then as retained. To leave the second out, the bridge would have to remember what each had heard, and the client would lose the retain flag.
+
+**Test.** `RetainedTest.aSubscriptionBehindAnotherHealsWaitCountsItsMinuteFromWhenItWasMade`.
