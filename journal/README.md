@@ -1057,3 +1057,4 @@ Their pages were written while they were open.
 - [B2686](bugs/B2686-a-search-gives-up-on-a-starved-member.md): a search gave up on a starved member before its next cycle
 - [B2710](bugs/B2710-vetting-makes-a-narrow-heal-late.md): the longer wait for a stalled peer made a heal through one pair late
 - [B2713](bugs/B2713-a-far-group-holds-up-local-ones.md): a starved node that starts holds up its local groups for a far one
+- [B2714](bugs/B2714-subscription-waits-two-minutes.md): a new MQTT subscription waited two minutes after two heals
