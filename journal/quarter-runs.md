@@ -70,3 +70,24 @@ Noticing a loss is now the largest part of the slowest hundredth, with 742 of it
 
 **The questions.** [Two sets of machines differ more than any change](where-a-hop-waits.md), so what do those changes gain together, beside `ae18ae94` on the same machines?
 Are waits normal within 10 s after a tenth of the machines have been starved for 30 s? And does `region-fifth`, on 200 of them, now come through its restart? No single machine carries these loads.
+
+**The answers** are one run each, on one set of 260 machines, which withheld 6% of their time. The changes were not run apart here: [rests](where-a-hop-waits.md), [placing](sharing-a-shortfall.md), [splits](after-a-fault.md) and [starts](joining-first.md) each have their own page.
+
+| `storm-quarter`, seed 41207 | [`ae18ae94`](results/quarter/ae18ae94.json) | [`42acd3f1`](../docs/reports/storm-quarter.json) |
+| --- | --- | --- |
+| wait p50; p99; p99.9, ms | 460; 1,798; 3,144 | 426; 1,473; 2,379 |
+| waits over 2 s, % | 0.73 | 0.28 |
+| of those, in the surging group | 0.22 | 0.04 |
+| wait p99 after the valleys return; after the busiest node's crash, ms | 3,018; 3,264 | 1,638; 1,650 |
+| the slowest hundredth: receipts; noticing, ms | 1,456; 410 | 679; 653 |
+| split p50; slowest, ms | 1,198; 2,867 | 1,194; 3,093 |
+| sent again | 8,835 | 5,088 |
+| machines busy, % | 41 | 43 |
+| deadlines broken, messages missed, needless views | 0 | 0 |
+
+**The p99 fell by 18%, in one pair of runs.** Backlogs of the busy groups are what went. Splits are no quicker on these machines. The same share off `storm-4000`'s 2,147 ms would leave 1,760, against a bar of 1,640. That size was not run.
+
+**A tenth of the machines starved.** In [that run](results/quarter/starved.json) of [the same network](results/quarter/starved.toml), a loop at nice -15 took every tenth machine's core from 25 to 55 s. Sends waited up to 32 s, and the median stayed under 1.5.
+Each second's p99 was under 2 s again from 63 s on, so 8 s after the end. Nothing was missed, and no view was needless.
+
+The region is in [its own page](ten-to-a-core.md#the-region-again).

@@ -33,7 +33,7 @@ In seed 28 it begins as `Slack`'s hold-down ends in many groups at once, and ear
 
 ## A fifth of the region, on machines
 
-**It failed.** [One run](../docs/reports/region-fifth.json) of `e1873755`, on 200 one-core machines under the fresh seed 8825, broke 83 deadlines and missed 199 messages. Eleven sends had no outcome at the end, and 21 views were needless.
+**It failed.** [One run](results/region/e1873755.json) of `e1873755`, on 200 one-core machines under the fresh seed 8825, broke 83 deadlines and missed 199 messages. Eleven sends had no outcome at the end, and 21 views were needless.
 No key, order or outcome was wrong. The wait's median was 725 ms and its p99 15 s, against a bar of 2. Urgent alerts had a median of 4.0 s and a p99 of 49 s, against 5. The mean machine was 66% busy: the nodes 36 points, the network 19, the lab 6.
 
 | event | half of the machines had their last view, s | the last, s | wait p99, s |
@@ -48,3 +48,18 @@ Each such node must meet, check and make pair keys for an alert group of 2,000 b
 
 Even without that the bar is far off. A view of 2,000 took 4 to 8 s, and the waits after the camps' cut and return alone are five times the hundredth that may be long.
 So `region-10000` was not run.
+
+## The region again
+
+[One run](../docs/reports/region-fifth.json) of `42acd3f1`, under the fresh seed 41208 and on other machines, had a wait p99 of 3.2 s and missed nothing. **The restart no longer collapses:** the centre's slowest heal took 5.1 s, with [joining first](joining-first.md).
+The mean machine was 58% busy, against 66 before, so a part of the gain may be the machines'.
+
+**It still broke 29 deadlines and made 8 needless views.** Just as the camps were cut off, one machine's host withheld 5.2 of 6 s of its core, after half of it in the seconds before. Its ten nodes were put out (B72).
+That machine is named in 28 of those deadlines and 5 of those views. The other three views came together at 73 s, with nobody lost or gained, and are not traced.
+
+| phase | half of the machines had their last view, s | 90% | the last | nodes, % | sending, % | lab, % | withheld, % | idle, % | why the last was last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 33 camps are cut off | 9.0 | 12.3 | 14.6 | 29 | 18 | 6 | 5 | 41 | the machine that was withheld, whose return every machine saw |
+| they return | 4.3 | 4.7 | 5.2 | 38 | 21 | 7 | 5 | 29 | more work: the last tenth were 19% idle |
+| a centre loses power | 2.1 | 2.4 | 3.2 | 26 | 22 | 7 | 5 | 39 | waiting: 50% idle |
+| it returns | 5.3 | 5.7 | 7.7 | 31 | 21 | 5 | 5 | 37 | a restarted machine |

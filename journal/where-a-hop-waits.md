@@ -56,8 +56,18 @@ The first row includes the run's first seconds, when a third as many messages to
 
 - **A packet waits to be filled only at a machine that is nearly full.** The receiver's rest already makes a batch, so gathering made every hop wait twice, and saved nothing.
 - **A slow core keeps the beat.** The old law let the slowest machines rest longest, and every group waits for its slowest.
-- **Idle cores are spent.** With most of a core idle there are no rounds, and rests are priced by the share of the whole machine that they save. A node of `relief-300` costs about a third more for it.
+- **Idle cores are spent.** With most of a core idle there are no rounds, and rests are priced by the share of the whole machine that they save. A node of `relief-300` costs two fifths more for it.
 - **Rounds stay on small machines.** They cost 47 ms at the root, and give about as much back in shorter rests. So the choice goes by the tail, which is made by full machines, and rounds spare those five points.
+
+**In `relief-300` itself** these changes alone ran in turn with the code before them, three times each, under seed 73 on 32 quiet cores.
+
+| | before | after |
+| --- | --- | --- |
+| wait p50, ms | 236, 227, 228 | 177, 178, 179 |
+| wait p99, ms | 765, 734, 718 | 746, 710, 725 |
+| cores for a node; the machine, % busy | 0.045, 0.043, 0.043; 50, 44, 43 | 0.061, 0.060, 0.061; 62 |
+
+The p99 is made by the faults, and did not move.
 
 ## What gained nothing, and wrong guesses
 

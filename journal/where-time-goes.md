@@ -104,7 +104,7 @@ The wait's p99 was 2,462 ms and its median 531. No message was missed, 13 deadli
 **The questions.** With those changes, on the package that users get: does the quarter hold its bars under a fresh seed? Does `region-fifth` keep its promises, with ten nodes to a core and a group of 2,000? And if the quarter holds, does the whole storm?
 The simulator has no collector, tunnels or withheld time, and one large machine cannot carry these loads.
 
-**The quarter held,** in [one run](../docs/reports/storm-quarter.json) of `e1873755` under seed 8824: a p99 of 1,362 ms, and nothing broken. **The region [did not](ten-to-a-core.md#a-fifth-of-the-region-on-machines).**
+**The quarter held,** in [one run](results/quarter/e1873755.json) of `e1873755` under seed 8824: a p99 of 1,362 ms, and nothing broken. **The region [did not](ten-to-a-core.md#a-fifth-of-the-region-on-machines).**
 
 **The whole storm missed narrowly,** in [one run](../docs/reports/storm-4000.json) of `8eb23ca6` under the fresh seed 9417. Its p99 was 2,147 ms: 1.24% of the waits were over 2 s, where 1% may be.
 Five of 4,673 splits were late, by 0.02 to 1.0 s. No view was needless, one member was evicted, and no message was missed. A first try on those machines never began, since its command arrived after the start time.
@@ -138,3 +138,31 @@ The disk's share was 0 throughout. An empty cell is under 0.03. This run had no 
 - **Calm periods have 0.22 of those 1.24 points,** nearly the whole miss. The worst calm seconds are the first four of traffic, with a p99 of 4 s, on nodes that have yet to carry a message.
 - **Noticing takes 0.74 s** of a slow wait, and [cannot be shortened](late-splits.md) while a fade may end on a longer route.
 - **Sending costs more than computing:** 23 points of a core against 16. A wake-up is what these machines charge for, so rests between batches make up most of a typical wait.
+
+## The quarter, after the changes to rests, placing, splits and starts
+
+This is [one run](quarter-runs.md#after-the-changes-to-rests-placing-splits-and-starts) of `42acd3f1`, on 260 machines. The whole storm was not run. The limits are as above, though [a typical wait's is nearer 230 ms](where-a-hop-waits.md#what-stands-in-the-way).
+
+| a request, ms | took | limit | ordering | receipts | noticing | changing | merging |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| typical | 426 | 160 | 195 | 224 | 2 | 0 | 0 |
+| the slowest 1% | 1,473 and up | 820 | 340 | 679 | 653 | 100 | 0 |
+
+| phase | limit, s | half | 90% | last | nodes, % | sending, % | lab, % | withheld, % | waiting, % | the last tenth's idle time, % |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| the start | 0.5 | 7.5 | 9.2 | 9.3 | 21 | 20 | 4 | 5 | 50 | 52 |
+| 13 valleys are cut off | 0.7 | 2.0 | 2.7 | 3.1 | 17 | 16 | 7 | 6 | 55 | 50 |
+| they return | 0.5 | 3.0 | 3.0 | 3.2 | 21 | 20 | 6 | 7 | 46 | 30 |
+| the busiest node crashes | 0.7 | 1.3 | 1.5 | 1.7 | 16 | 20 | 6 | 7 | 50 | 42 |
+| it returns | 0.5 | 1.2 | 1.3 | 1.4 | 17 | 19 | 6 | 6 | 52 | 49 |
+| a valley loses power | 0.7 | 1.2 | 2.0 | 2.2 | 15 | 21 | 6 | 5 | 53 | 46 |
+| it returns, with empty disks | 0.5 | 2.7 | 3.3 | 3.9 | 16 | 18 | 5 | 6 | 55 | 34 |
+| after the run of crashes | 0.5 | 1.6 | 2.1 | 3.3 | 14 | 17 | 5 | 6 | 57 | 52 |
+
+The disk's share was 0. The last machines were a third to half idle, so they waited for others; after the two restarts the last was a restarted one.
+
+**What stands in the way.**
+
+- **The tail is now the faults' own.** Noticing is 37% of the slowest hundredth, and [a fade that may end on a longer route](after-a-fault.md#what-stands-in-the-way) sets it. A third of the waits over 2 s are of the valleys' cut.
+- **A few machines are full, and the mean one is half idle.** 53 were over 90% busy in some second. A slow one is filled by its own four nodes' deliveries, which no placing can move.
+- **A typical wait is [eleven short hops](where-a-hop-waits.md#what-stands-in-the-way) and a round** above its crossings, and shorter rests only fill the slow machines.
