@@ -37,4 +37,4 @@ The others, a SIGTERM one second after a start (B514) and a starved node among c
 ## A planted fault that one seed could hide
 
 `PlantedDataPathTest.aLinkThatRepairsNoMessagesIsCaught` asked that messages be missed under seed 1. The stalled view's end sends them again, and now and then that is in time: under one seed of five before the changes to a backlog's order, and two after.
-Such a run still fails, by its needless view. The test now asks that each of three seeds fail, and that messages be missed under one at least.
+Such a run still fails, by its needless view. The test now asks that each of three seeds fail, and that messages be missed under one at least. A second reader found that looser in one respect, since any seed may now be that one, and had the control run under all three.

@@ -43,14 +43,18 @@ class PlantedDataPathTest {
    */
   @Test
   void aLinkThatRepairsNoMessagesIsCaught() {
-    assertThat(run(CALM).passed()).isTrue();
-
-    List<Report> reports =
+    List<String> scenarios =
         IntStream.rangeClosed(1, 3)
             .mapToObj(seed -> CALM.replace("seed = 1", "seed = " + seed))
+            .toList();
+    assertThat(scenarios).allMatch(scenario -> run(scenario).passed());
+
+    List<Report> reports =
+        scenarios.stream()
             .map(scenario -> run(scenario, Fault.LOST_MESSAGES_COUNT_AS_ARRIVED))
             .toList();
 
+    assertThat(reports).allMatch(report -> report.messages().missed() + report.needlessViews() > 0);
     assertThat(reports).noneMatch(Report::passed);
     assertThat(reports).anyMatch(report -> report.messages().missed() > 0);
     assertThat(reports)
