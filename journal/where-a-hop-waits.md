@@ -67,7 +67,7 @@ The first row includes the run's first seconds, when a third as many messages to
 | wait p99, ms | 765, 734, 718 | 746, 710, 725 |
 | cores for a node; the machine, % busy | 0.045, 0.043, 0.043; 50, 44, 43 | 0.061, 0.060, 0.061; 62 |
 
-The p99 is made by the faults, and did not move.
+The p99 is made by the faults, and did not move. With [the changes to splits](after-a-fault.md) and all else, on another such machine, it was 681, 656 and 658 ms, and the median 178, 174 and 175.
 
 ## What gained nothing, and wrong guesses
 
@@ -76,6 +76,7 @@ The p99 is made by the faults, and did not move.
 - **Rests in step.** Mates that poll 2 or 4 ms after their machine's first node waited as long as ones with no common phase. The first is often still at work then, and they wait a whole beat.
 - **Heads that rest while all below them answer at once** (10, 3 and 3 ms): 368 ms, for nine more points than even rests.
 - **A rest of 3 ms while views change,** where a node now wakes for every packet: a sixth fewer wake-ups, and the same load and waits.
+- **Letting the price for many cores rise more slowly** as they fill, by the power of the cores' number: 174, 172 and 172 ms in turn with 178, 174 and 175, for 7% more processor time. Not kept.
 - **Fixed short rests** filled the slowest machines, and the run had four needless views. The beat must give way there.
 
 ## What stands in the way
