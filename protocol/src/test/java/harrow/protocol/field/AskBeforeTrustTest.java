@@ -137,6 +137,46 @@ class AskBeforeTrustTest {
     meetBenFirst(away, 4 * SECOND);
   }
 
+  /** B2711: vic has left the group and still answers, which is no sign that a side is back. */
+  @Test
+  void andByThreeBesideAPastVisitor() {
+    List<Machine> away =
+        Stream.of("cho", "dan", "eve").map(name -> field.add(name, "camp")).toList();
+    Machine vic = field.add("vic", "camp");
+    field.machines.forEach(each -> each.start(othersThan(each)).join(GROUP));
+    field.run(30 * SECOND);
+    field.awaitView(0, field.machines);
+    vic.leave(GROUP);
+    field.run(2 * SECOND);
+    field.cut((one, other) -> (one == ana || one == ben) && (other == vic || away.contains(other)));
+    revokeBen();
+
+    away.forEach(Machine::forgetEvents);
+    field.cut((one, _) -> one == ana);
+    field.await(Promised.HEAL_US, "ben hears them", () -> away.stream().anyMatch(this::answersBen));
+    field.run(4 * SECOND);
+    field.heal();
+
+    field.awaitView(Promised.HEAL_US, Stream.concat(Stream.of(ana), away.stream()).toList());
+    away.forEach(AskBeforeTrustTest::assertNoViewWithBen);
+  }
+
+  /** B2712: ben had left, so nobody seeks him, and only cho's disk says that they have met. */
+  @Test
+  @OpenBug(id = "B140", failsWith = "views with ben")
+  void andByOneThatRestartedLongBefore() {
+    Machine cho = field.add("cho", "camp");
+    form(List.of(cho));
+    ben.leave(GROUP);
+    field.run(2 * SECOND);
+    field.cut((one, _) -> one == cho);
+    cho.start(ana, ben).join(GROUP);
+    revokeBen();
+
+    ben.start(cho).join(GROUP);
+    meetBenFirst(List.of(cho), 4 * SECOND);
+  }
+
   /** Ben was stolen first, and the others went out of range later. */
   @ParameterizedTest
   @ValueSource(strings = {"camp", "hill"})
@@ -494,6 +534,10 @@ class AskBeforeTrustTest {
     others.forEach(each -> each.start(ben).join(GROUP));
     field.run(30 * SECOND);
     field.awaitView(0, field.machines);
+  }
+
+  private Machine[] othersThan(Machine one) {
+    return field.machines.stream().filter(each -> each != one).toArray(Machine[]::new);
   }
 
   private void revokeBen() {
