@@ -1056,7 +1056,7 @@ Their pages were written while they were open.
 - [B2685](bugs/B2685-a-starved-root-makes-a-crash-late.md): a starved root took two views over one crash, and missed the deadline
 - [B2686](bugs/B2686-a-search-gives-up-on-a-starved-member.md): a search gave up on a starved member before its next cycle
 - [B2710](bugs/B2710-vetting-makes-a-narrow-heal-late.md): the longer wait for a stalled peer made a heal through one pair late
-- [B2711](bugs/B2711-past-visitor-ends-the-wait.md): one past visitor switched off the wait for a stalled peer
+- [B2711](bugs/B2711-past-visitor-ends-the-wait.md): one past visitor switches off the wait for a stalled peer (open, in B140)
 - [B2712](bugs/B2712-restarted-node-forgets-to-wait.md): a restarted node does not wait for a stalled peer (open, in B140)
 - [B2713](bugs/B2713-a-far-group-holds-up-local-ones.md): a starved node that starts holds up its local groups for a far one
 - [B2714](bugs/B2714-subscription-waits-two-minutes.md): a new MQTT subscription waited two minutes after two heals

@@ -1,11 +1,10 @@
-# B2711. One past visitor switched off the wait for a stalled peer
+# B2711. One past visitor switches off the wait for a stalled peer
 
 **Found by** the model tester of the fixes. A neighbour had once published in the group, and its node still ran. Three nodes then took a revoked device in 1.4 s after a heal, while the peer that knew stood still, and it read 28 messages.
 
 **Cause.** The [long wait](../waiting-for-a-stalled-peer.md) is for a device that is the only one of the lost to be back. `Vetter` counted as back any answering node that a view had ever ceased to list, though it had left and never lost touch.
 
-**Fix.** A node does not count if its stream is older than its parting, or than 10 s, unless its link has just returned. So a past visitor still counts if its stream has only just begun, or if it has none.
+**A fix was undone.** In `3baf4d9a` a node did not count if its stream was older than its parting, or than 10 s. That closed the hole on real processes. But an ordinary heal just after a leave then took the long wait too, and `ConfirmedLeaveTest.beingListedInALaterViewProvesNothing` never reached its case.
+A longer wait has made heals late three times now, so the bug stays open, as a part of B140.
 
-**Cost.** A site beside a past visitor now waits as any other does.
-
-**Test.** `AskBeforeTrustTest.andByThreeBesideAPastVisitor`, which failed without it.
+**Test.** `AskBeforeTrustTest.andByThreeBesideAPastVisitor`, which is expected to fail.

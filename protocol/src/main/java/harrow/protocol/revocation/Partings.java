@@ -64,7 +64,7 @@ final class Partings {
         > FEW;
   }
 
-  long partedUs(String device) {
+  private long partedUs(String device) {
     return byName.get(device) instanceof Parting last ? last.atUs : LONG_AGO;
   }
 

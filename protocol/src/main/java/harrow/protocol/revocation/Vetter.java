@@ -441,15 +441,7 @@ public final class Vetter implements Service, Vetting {
   }
 
   private boolean isBack(Link link) {
-    return (partings.includes(link.name()) && !hasKeptInTouch(link))
-        || hasJustReturned(link)
-        || wasLostByRestart(link);
-  }
-
-  /** Whether its stream is older than its parting, or than any heal that is under way. */
-  private boolean hasKeptInTouch(Link link) {
-    return subscribedUs.get(link) instanceof Long begunUs
-        && begunUs < Math.max(partings.partedUs(link.name()), station.nowUs() - Promised.HEAL_US);
+    return partings.includes(link.name()) || hasJustReturned(link) || wasLostByRestart(link);
   }
 
   private boolean isStillDialled(Address peer) {

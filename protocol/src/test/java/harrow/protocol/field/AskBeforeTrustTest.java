@@ -139,6 +139,7 @@ class AskBeforeTrustTest {
 
   /** B2711: vic has left the group and still answers, which is no sign that a side is back. */
   @Test
+  @OpenBug(id = "B140", failsWith = "views with ben")
   void andByThreeBesideAPastVisitor() {
     List<Machine> away =
         Stream.of("cho", "dan", "eve").map(name -> field.add(name, "camp")).toList();
