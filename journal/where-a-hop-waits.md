@@ -67,7 +67,7 @@ The first row includes the run's first seconds, when a third as many messages to
 | wait p99, ms | 765, 734, 718 | 746, 710, 725 |
 | cores for a node; the machine, % busy | 0.045, 0.043, 0.043; 50, 44, 43 | 0.061, 0.060, 0.061; 62 |
 
-The p99 is made by the faults, and did not move. With [the changes to splits](after-a-fault.md) and all else, on another such machine, it was 681, 656 and 658 ms, and the median 178, 174 and 175.
+The p99 is made by the faults, and did not move. With [the changes to splits](after-a-fault.md) and all else, on another such machine, it was 681, 656 and 658 ms, and the median 178, 174 and 175. The slowest split then took 1.3 to 1.6 s, the slowest heal 1.1, and the largest node 71 to 75 MB.
 
 ## What gained nothing, and wrong guesses
 
