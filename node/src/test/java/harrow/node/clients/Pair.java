@@ -164,6 +164,11 @@ final class Pair {
     return start(identities.get(name), host, 1, remembers ? memories.get(host) : Memory.EMPTY);
   }
 
+  /** Replaces ana by a new run with the same memory. */
+  Switchboard restartAna() {
+    return start(identities.get("ana"), 1, 2, memories.get(1));
+  }
+
   /** Returns what gives the node that was added last its present memory again, at a restart. */
   Runnable backUpLast() {
     int host = nodes.size();

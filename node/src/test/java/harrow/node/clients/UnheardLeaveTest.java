@@ -5,16 +5,17 @@ import static harrow.protocol.station.Agenda.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.node.clients.Pair.Client;
-import harrow.testing.OpenBug;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** G8: cy leaves where nobody hears it, loses that disk, and joins again from an empty one. */
 class UnheardLeaveTest {
   private final Pair net = new Pair();
+  private Runnable restore;
 
-  @Test
-  @OpenBug(id = "B2258", failsWith = "once the disk with the leave is back")
-  void theLaterJoinStandsWhenTheDiskWithTheLeaveIsRestored() {
+  @BeforeEach
+  void leaveUnheardAndJoinAgain() {
     Client ana = net.join(net.ana);
     Switchboard cy = net.add("cy");
     Client first = net.join(cy);
@@ -24,24 +25,63 @@ class UnheardLeaveTest {
     ana.awaitMembers(1);
     first.ask(new Request.Resign(GROUP, null));
     net.runFor(8 * SECOND);
-    Runnable restore = net.backUpLast();
+    restore = net.backUpLast();
 
     net.boot++;
     Client second = net.join(net.restartLast("cy", false));
-    ana.awaitMembers(2);
+    var _ = net.join(net.bo);
+    ana.awaitMembers(3);
     net.runFor(5 * SECOND);
     second.leave();
-    ana.awaitMembers(1);
+    ana.awaitMembers(2);
     net.runFor(5 * SECOND);
-    assertThat(net.ana.protocol().absence(GROUP).missing()).containsExactly("cy");
+    assertThat(missedAt(net.ana)).containsExactly("cy");
+  }
 
-    restore.run();
+  @Test
+  void theLaterJoinStandsWhenTheDiskWithTheLeaveIsRestored() {
+    var _ = restoreCy();
+
+    assertThat(missedAt(net.ana)).containsExactly("cy");
+  }
+
+  @Test
+  void evenIfTheOnlyWitnessHasRestarted() {
     net.boot++;
-    var _ = net.restartLast("cy", true);
+    Switchboard ana = net.restartAna();
+    var _ = net.join(ana).awaitMembers(2);
+
+    var _ = restoreCy();
+
+    assertThat(missedAt(ana)).containsExactly("cy");
+  }
+
+  @Test
+  void andAtAMemberThatSawOnlyTheLaterRun() {
+    var _ = restoreCy();
+
+    assertThat(missedAt(net.bo)).containsExactly("cy");
+  }
+
+  @Test
+  void aLeaveOfTheRestoredRunEndsIt() {
+    Switchboard cy = restoreCy();
+
+    net.new Client(cy).ask(new Request.Resign(GROUP, null));
     net.runFor(9 * SECOND);
 
-    assertThat(net.ana.protocol().absence(GROUP).missing())
-        .as("who is missed once the disk with the leave is back")
-        .containsExactly("cy");
+    assertThat(missedAt(net.ana)).isEmpty();
+  }
+
+  private Switchboard restoreCy() {
+    restore.run();
+    net.boot++;
+    Switchboard cy = net.restartLast("cy", true);
+    net.runFor(9 * SECOND);
+    return cy;
+  }
+
+  private static List<String> missedAt(Switchboard node) {
+    return node.protocol().absence(GROUP).missing();
   }
 }
