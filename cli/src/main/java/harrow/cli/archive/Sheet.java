@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -40,12 +42,18 @@ final class Sheet implements Timeline.Sink {
     COLUMNS.put("seen", it -> word(join(it.path("seen").valueStream().map(Sheet::account), " | ")));
   }
 
+  /** A line up to its last sign that can call a function or a program. */
+  private static final Pattern CALLS = Pattern.compile("(?<![^\r\n])[^\r\n]*[(|]");
+
+  private final Pattern beforeFormula;
   private final CsvGenerator csv;
   private final UnaryOperator<String> escape;
 
   /** Each cell passes through {@code escape}. */
   Sheet(Writer out, char separator, UnaryOperator<String> escape) throws IOException {
     this.escape = escape;
+    String others = ",;\t".replace(String.valueOf(separator), "");
+    beforeFormula = Pattern.compile("(^|[" + others + "])[ \"]*+(?=[-=+@])");
     // Without the mark, Excel takes the file for its locale's encoding.
     out.write('\uFEFF');
     csv = new CsvFactory().enable(CsvGenerator.Feature.ALWAYS_QUOTE_STRINGS).createGenerator(out);
@@ -55,7 +63,18 @@ final class Sheet implements Timeline.Sink {
 
   @Override
   public void take(ObjectNode entry) throws IOException {
-    row(COLUMNS.values().stream().map(cell -> escape.apply(cell.apply(entry))).toList());
+    row(COLUMNS.values().stream().map(cell -> escape.apply(disarm(cell.apply(entry)))).toList());
+  }
+
+  /**
+   * A spreadsheet that expects another separator heeds no quotes. It cuts a cell at that separator
+   * and at each line's end, and the later pieces lack the first one's apostrophe.
+   */
+  private String disarm(String cell) {
+    return CALLS
+        .matcher(cell)
+        .replaceAll(line ->
+            Matcher.quoteReplacement(beforeFormula.matcher(line.group()).replaceAll("$0'")));
   }
 
   private void row(List<String> cells) throws IOException {

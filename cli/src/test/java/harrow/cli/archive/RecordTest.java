@@ -163,6 +163,33 @@ class RecordTest {
         .isEqualTo(texts.stream().map(text -> "'" + text).toList());
   }
 
+  /**
+   * B2718: such a spreadsheet heeds no quotes, and so cuts a text at its separator and line ends.
+   */
+  @Test
+  void andCallsNothingInASpreadsheetThatExpectsAnotherSeparator() throws IOException {
+    List<String> texts =
+        List.of(
+            "a;=HYPERLINK(A1);",
+            "a;\" @cmd|x;",
+            "a\t+SUM(1)",
+            "a\r\n-SUM(1)",
+            "1;-5\n- x\nb, -5 (c)");
+    try (Recorder hq = start("hq")) {
+      texts.forEach(text -> hq.on(plain(texts.indexOf(text) + 1, text, true)));
+    }
+
+    assertThat(sheet("hq"))
+        .filteredOn(row -> row.get("event").equals("message"))
+        .map(row -> row.get("text"))
+        .containsExactly(
+            "'a;'=HYPERLINK(A1);",
+            "'a;\" '@cmd|x;",
+            "'a\t'+SUM(1)",
+            "'a\r\n'-SUM(1)",
+            "'1;-5\n- x\nb, -5 (c)");
+  }
+
   @Test
   void theFirstFormatIsReadAndALaterOneIsLeftAlone() throws IOException {
     String record =
