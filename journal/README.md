@@ -75,6 +75,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [Restored authorities](restored-authorities.md)
 - [A revoked key stays revoked](revoked-keys.md)
 - [A device that loses a group](lost-grants.md)
+- [Defaults that can mislead, and promises that had shrunk](defaults-and-small-print.md)
 
 ### The tree and the change of view
 
@@ -1062,3 +1063,4 @@ Their pages were written while they were open.
 - [B2714](bugs/B2714-subscription-waits-two-minutes.md): a new MQTT subscription waited two minutes after two heals
 - [B2716](bugs/B2716-a-polite-restart-waits-for-a-peer-that-is-off.md): a polite restart waits 5 s for a peer that is off (open)
 - [B2717](bugs/B2717-the-first-to-restart-waits-for-the-rest.md): the first device of a site to restart waits for the rest (open)
+- [B2718](bugs/B2718-formula-under-another-separator.md): a record's text could run in a spreadsheet that expects another separator

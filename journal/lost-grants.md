@@ -11,7 +11,8 @@
 
 **The invariant.** Whatever a device has begun under a credential, it can finish until that credential is revoked. Its clients cannot join or visit the group, unless they have just resigned from it.
 
-**What the first form leaked.** A second model tester found that such a visit could hear and speak without end, and that `log` showed what was kept for the device afterwards. `Switchboard.barTo` now stops every send and every reading but receipts, and the visit is told no message. Until it leaves, the node still fetches what is kept for it, and signs for that.
+**What the first form leaked.** A second model tester found that such a visit could hear and speak without end, and that `log` showed what was kept for the device afterwards. `Switchboard.barTo` now stops every send and every reading but receipts, and the visit is told no message. Until it leaves, the node still fetches what is kept for it, as does every device that belongs and is outside the view (H10). That was listed as a defect, with the claim that it signs for what it cannot read.
+It signs only in a view, so only while it hands over. In two tries, at 60 and 600 ms, the visit ended first and the author still had it as waiting. A receipt would be true even then: the disk has the message, and a client reads it if the group is granted again. So the row is gone, and the manual says what happens.
 
 **Where the credential comes from.** The node notes each that it runs with in its state directory, and `install` notes the one that it replaces. `peers` often has it too, which serves devices that were stranded before this.
 
