@@ -1064,3 +1064,5 @@ Their pages were written while they were open.
 - [B2716](bugs/B2716-a-polite-restart-waits-for-a-peer-that-is-off.md): a polite restart waits 5 s for a peer that is off (open)
 - [B2717](bugs/B2717-the-first-to-restart-waits-for-the-rest.md): the first device of a site to restart waits for the rest (open)
 - [B2718](bugs/B2718-formula-under-another-separator.md): a record's text could run in a spreadsheet that expects another separator
+- [B2719](bugs/B2719-kept-device-loses-a-carried-grant.md): a kept device lost a group that its deputy had granted
+- [B2850](bugs/B2850-leave-without-its-second-copy.md): a leave from a named group was undone, although it should have had a second copy

@@ -8,6 +8,8 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import harrow.crypto.CredentialFiles;
 import harrow.crypto.Identity;
 import harrow.crypto.Revocation;
+import harrow.node.fleet.AssignmentFiles;
+import harrow.node.fleet.Assignments;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -19,6 +21,8 @@ import java.nio.file.WatchService;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.BeforeEach;
@@ -372,6 +376,33 @@ class CaTest {
     succeed("revoke ~/ca --deputy north --keep ~/on-the-device --out ~/ended");
 
     assertThat(show("~/ended/ben").get("groups").toString()).contains("boats");
+  }
+
+  @Test
+  void andOneThatItsDeputyHasSentToIt() throws IOException {
+    carryADeputysGrantToBen();
+
+    succeed("revoke ~/ca --deputy north --keep ~/device/credentials/credential --out ~/ended");
+
+    assertThat(show("~/ended/ben").get("groups").toString()).contains("boats");
+  }
+
+  @Test
+  void andIfTheAuthorityWasNotShownThatInstallSaysSo() throws IOException {
+    carryADeputysGrantToBen();
+    succeed("revoke ~/ca --deputy north --keep ben --out ~/ended");
+
+    assertThat(run("install ~/ended/ben --to ~/device").err())
+        .contains("ben loses boats", "harrow ca grant");
+  }
+
+  private void carryADeputysGrantToBen() throws IOException {
+    succeed("appoint ~/ca north --groups ops-*,medics,boats --out ~ ben");
+    succeed("install ~/keys/ben --to ~/device");
+    succeed("grant ~/north --groups boats ~/keys/ben");
+    Identity ben = identity("keys/ben");
+    new AssignmentFiles(home.resolve("device/credentials"), List.of(), ben, _ -> {})
+        .save(new Assignments(Map.of(), Optional.of(ben.credential()), ""));
   }
 
   @Test

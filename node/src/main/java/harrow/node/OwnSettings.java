@@ -52,6 +52,7 @@ final class OwnSettings implements Switchboard.Reloader {
         var _ = switchboard.protocol().resign(nowUs, group);
       }
     }
+    named.adopt(switchboard.protocol()::hasLeft);
     fleet.start(nowUs, first.options().groups());
     take(nowUs, first);
   }

@@ -8,6 +8,7 @@ import harrow.crypto.LedgerEntry;
 import harrow.crypto.Revocation;
 import harrow.crypto.Warrant;
 import harrow.crypto.WarrantFiles;
+import harrow.node.fleet.AssignmentFiles;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -168,8 +169,11 @@ final class DeputyEnd {
     if (Files.notExists(path)) {
       throw new IOException("'" + device + "' is neither one of the deputy's names nor a file");
     }
-    return CredentialFiles.loadCredential(
-        Files.isDirectory(path) ? path.resolve(CredentialFiles.CREDENTIAL) : path, ca.authority());
+    Path file = Files.isDirectory(path) ? path.resolve(CredentialFiles.CREDENTIAL) : path;
+    return AssignmentFiles.latestOf(
+        CredentialFiles.loadCredential(file, ca.authority()),
+        List.of(file.resolveSibling("")),
+        ca.authority());
   }
 
   /** Says what has become of each name, and writes the new credentials once the ledger has them. */

@@ -14,12 +14,14 @@ import harrow.crypto.Identity;
 import harrow.crypto.Inheritance;
 import harrow.crypto.Pass;
 import harrow.crypto.TextFiles;
+import harrow.node.fleet.AssignmentFiles;
 import harrow.node.fleet.FleetList;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.UserPrincipal;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -78,6 +80,7 @@ final class InstallCommand implements Callable<Integer> {
     Optional<FleetList> list =
         Files.exists(listFile) ? Optional.of(FleetList.read(listFile)) : Optional.empty();
 
+    warnOfLostGrants(identity.credential(), target);
     copyCredentials(identity.credential(), target, owner);
     PrintWriter say = spec.commandLine().getOut();
     say.println("installed the credentials of " + identity.name() + " in " + target);
@@ -147,6 +150,27 @@ final class InstallCommand implements Callable<Integer> {
       }
     }
     return identity;
+  }
+
+  /** The issuer may never have seen a credential that a deputy signed and a coordinator carried. */
+  private void warnOfLostGrants(Credential offered, Path target) {
+    if (installedIn(target).orElse(null) instanceof Identity present) {
+      List<Path> places = new ArrayList<>(to == null ? Service.DATA : List.of());
+      places.add(target);
+      Credential sent = AssignmentFiles.latestOf(present.credential(), places, present.authority());
+      List<String> lost =
+          sent.grants().stream()
+              .filter(grant -> !present.credential().grants().contains(grant))
+              .filter(grant -> !offered.grants().contains(grant) && !offered.grants(grant))
+              .toList();
+      if (offered.isLaterOfSameDevice(sent) && !lost.isEmpty()) {
+        spec.commandLine()
+            .getErr()
+            .printf(
+                "warning: %s loses %s, which a coordinator had sent it: unless that is meant, run `harrow ca grant` on this directory, and install it again%n",
+                offered.name(), String.join(", ", lost));
+      }
+    }
   }
 
   private static Optional<Identity> installedIn(Path target) {

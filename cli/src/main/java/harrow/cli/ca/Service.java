@@ -9,10 +9,14 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileOwnerAttributeView;
 import java.nio.file.attribute.UserPrincipal;
 import java.nio.file.attribute.UserPrincipalNotFoundException;
+import java.util.List;
 
 /** The node that the Debian package installs. */
 final class Service {
   static final Path DIRECTORY = Path.of("/etc/harrow");
+
+  /** Its state directory, and the place of its second copies. */
+  static final List<Path> DATA = List.of(Path.of("/var/lib/harrow"), Path.of("/var/cache/harrow"));
 
   private static final String NAME = "harrow";
 

@@ -1,5 +1,7 @@
 package harrow.node.fleet;
 
+import harrow.crypto.Authority;
+import harrow.crypto.Credential;
 import harrow.crypto.CredentialException;
 import harrow.crypto.Identity;
 import harrow.crypto.SavedText;
@@ -36,15 +38,29 @@ public final class AssignmentFiles {
 
   /** What a damaged copy held is in the other, or is obeyed again from the store. */
   public Found load() {
-    List<Assignments> copies = files.stream().map(this::read).toList();
+    List<Assignments> copies =
+        files.stream()
+            .map(file -> read(file, identity.name(), identity.authority(), warn))
+            .toList();
     return new Found(copies.getFirst(), copies.stream().reduce(Assignments.NONE, Assignments::and));
   }
 
-  private Assignments read(Path file) {
+  /** The later of that credential and any that a copy in these places was sent for its device. */
+  public static Credential latestOf(Credential installed, List<Path> places, Authority authority) {
+    return places.stream()
+        .map(place -> read(place.resolve(NAME), installed.name(), authority, _ -> {}))
+        .flatMap(copy -> copy.credential().stream())
+        .filter(sent -> sent.isLaterOfSameDevice(installed))
+        .max(Credential.BY_RANK)
+        .orElse(installed);
+  }
+
+  private static Assignments read(
+      Path file, String device, Authority authority, Consumer<String> warn) {
     try {
       return Files.notExists(file)
           ? Assignments.NONE
-          : Assignments.parse(SavedText.read(file), identity.name(), identity.authority())
+          : Assignments.parse(SavedText.read(file), device, authority)
               .orElseThrow(() -> new IOException(file + " is damaged, or another device's"));
     } catch (IOException e) {
       warn.accept("a copy of the assignments is ignored: " + e.getMessage());

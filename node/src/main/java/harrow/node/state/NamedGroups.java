@@ -53,11 +53,14 @@ public final class NamedGroups {
     this.warn = warn;
     Copy inState = read(file);
     saved = inState;
+    // Copies with one serial were written alike, so the shorter has been cut.
+    Comparator<Copy> order =
+        Comparator.comparingLong(Copy::serial).thenComparingInt(copy -> textOf(copy).length());
     latest =
         this.spares.stream()
             .map(this::read)
-            .filter(spare -> spare.serial > inState.serial)
-            .max(Comparator.comparingLong(Copy::serial))
+            .filter(spare -> spare.serial > 0 && order.compare(spare, inState) > 0)
+            .max(order)
             .orElse(inState);
     forgotten = latest.equals(inState) ? Set.of() : latest.left;
   }
@@ -76,6 +79,13 @@ public final class NamedGroups {
   /** Returns at once, since the disk may hang. */
   public void replace(List<String> groups) {
     update(Set.copyOf(groups), latest.left::contains);
+  }
+
+  /** Takes over the leaves of earlier versions, which only the register has. */
+  public void adopt(Predicate<String> hasLeft) {
+    if (latest.serial == 0) {
+      update(latest.names, hasLeft);
+    }
   }
 
   /** Notes that the device has left a group, or belongs to it again. It returns at once too. */

@@ -108,6 +108,29 @@ class NarrowedGrantTest {
     assertThat(isSoleHolder()).isTrue();
   }
 
+  @Test
+  void aGrantThatLapsesIsNoLeaveAndTheDeviceIsBackOnceItIsGrantedAgain() {
+    ben.named = List.of("ops");
+    ben.restart();
+    region.run(MINUTE);
+    var join = hq.instruct(ben, "boats", new Instruction.Join());
+    region.run(MINUTE);
+    Warrant warrant = appoint();
+    takeBoatsAway();
+    byte[] end = region.ca.keepIfIssuedSince(warrant, Revocation.NO_DEPUTY).orElseThrow().encode();
+    cho.switchboard().protocol().revoke(region.nowUs, end);
+    region.run(MINUTE);
+    assertThat(hq.boardOf(ben).answerTo(join).orElseThrow().text())
+        .contains("no longer granted boats");
+
+    ben.installed =
+        ben.installed.under(region.ca.signAgain("ben", List.of("ops", "boats", ben.fleet())));
+    ben.restart();
+    region.run(MINUTE);
+
+    assertThat(ben.groups()).contains("boats");
+  }
+
   private Warrant appoint() {
     return region
         .ca

@@ -50,6 +50,48 @@ class NamedGroupsTest {
     await(() -> open("old", "ben").forgotten().isEmpty());
   }
 
+  @Test
+  void soDoesOneThatOnlyAnEarlierVersionsRegisterHas() throws Exception {
+    Files.writeString(
+        Files.createDirectory(dir.resolve("state")).resolve("groups"), "ops\nboats\n");
+
+    open("state", "ben").adopt("boats"::equals);
+
+    await(() -> true);
+    assertThat(open("old", "ben").forgotten()).containsExactly("boats");
+  }
+
+  @Test
+  void butNotAnOldRegistersThatAJoinHasEnded() throws Exception {
+    NamedGroups named = open("state", "ben");
+    named.replace(List.of("ops"));
+    named.note("ops", true);
+    named.note("ops", false);
+    await(() -> true);
+
+    open("old", "ben").adopt("ops"::equals);
+
+    await(() -> true);
+    assertThat(open("empty", "ben").forgotten()).isEmpty();
+  }
+
+  @Test
+  void aCopyThatIsCutShortAnywhereLosesToTheWholeOne() throws Exception {
+    NamedGroups named = open("state", "ben");
+    named.replace(List.of("ops", "boats"));
+    named.note("ops", true);
+    await(() -> true);
+
+    for (Path file : List.of(dir.resolve("state/groups"), dir.resolve("groups-left"))) {
+      String whole = Files.readString(file);
+      for (int length = whole.length(); length >= 0; length--) {
+        Files.writeString(file, whole.substring(0, length));
+        assertThat(List.of("ops", "boats")).allMatch(open("state", "ben")::has);
+      }
+      Files.writeString(file, whole);
+    }
+  }
+
   private NamedGroups open(String state, String device) {
     return new NamedGroups(dir.resolve(state), List.of(dir), device, _ -> warned.countDown());
   }

@@ -259,9 +259,10 @@ final class OwnRegistration {
         && latest.isJoin();
   }
 
+  /** A lapse is no request of its users' (G16). */
   boolean hasLeft() {
     return wish == Wish.NONE
-        ? latest() instanceof Registration latest && !latest.isJoin()
+        ? latest() instanceof Registration latest && !latest.isJoin() && !latest.isLapse()
         : wish == Wish.LEAVE;
   }
 
