@@ -1066,3 +1066,4 @@ Their pages were written while they were open.
 - [B2718](bugs/B2718-formula-under-another-separator.md): a record's text could run in a spreadsheet that expects another separator
 - [B2719](bugs/B2719-kept-device-loses-a-carried-grant.md): a kept device lost a group that its deputy had granted
 - [B2850](bugs/B2850-leave-without-its-second-copy.md): a leave from a named group was undone, although it should have had a second copy
+- [B2851](bugs/B2851-session-gives-up-a-message-that-is-fetched-late.md): a stored session lost kept messages that its node fetched after a restart

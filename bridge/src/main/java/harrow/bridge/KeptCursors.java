@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * For each group, the place up to which the sessions have been offered every kept message.
@@ -46,8 +47,16 @@ final class KeptCursors {
   /** Goes on from an earlier run's cursors. Until this is called, nothing is followed. */
   void start(Map<String, String> saved, String passedOnEarlier) {
     started = true;
-    cursors.putAll(saved);
-    passedOn = KeptIds.parse(passedOnEarlier);
+    // A session may hold only the id of one that came ahead of the disk, and must hear when it is
+    // there.
+    saved.forEach((group, cursor) -> cursors.put(group, KeptIds.before(cursor)));
+    passedOn =
+        KeptIds.parse(
+            passedOnEarlier.isEmpty()
+                ? saved.values().stream()
+                    .map(it -> it.substring(KeptIds.before(it).length()))
+                    .collect(Collectors.joining())
+                : passedOnEarlier);
   }
 
   void follow(String group) {
@@ -74,6 +83,8 @@ final class KeptCursors {
         if (cursors.containsKey(message.group())) {
           onLate(message);
           cursors.put(message.group(), cursor);
+        } else {
+          sessions.onFetched(message);
         }
       }
       case KeptEvent.UpToDate(String group, String cursor) -> cursors.put(group, cursor);
@@ -109,6 +120,8 @@ final class KeptCursors {
     if (!lanes.of(group).awaits(message.id())) {
       if (isFirst(message.id())) {
         Envelope.unwrap(message).ifPresent(fresh -> sessions.offerKept(fresh, message));
+      } else {
+        sessions.onFetched(message);
       }
     } else if (cursors.get(group) instanceof String before) {
       holds.merge(

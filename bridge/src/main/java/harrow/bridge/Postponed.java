@@ -6,12 +6,14 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -62,8 +64,8 @@ final class Postponed {
   /** For how long the nodes keep those that wait or are lacking, where that is known. */
   private final Map<String, Long> keptUntilMs = new HashMap<>();
 
-  /** The places up to this are those of an earlier run's. */
-  private long inheritedPlaces;
+  /** Those that an earlier run left, and that may come at any time. The oldest is first. */
+  private final SequencedSet<String> inherited = new LinkedHashSet<>();
 
   /** Nothing here expires before it. */
   private long soonestMs = Dated.NEVER;
@@ -121,13 +123,12 @@ final class Postponed {
   /** Takes one that had room in an earlier run, here or in the inbox. */
   void restore(String group, String id) {
     enter(group, id);
-    inheritedPlaces = places;
+    inherited.add(id);
   }
 
   /** Whether an earlier run left it, so that nothing is known of its key or its time. */
-  boolean isInherited(String group, String id) {
-    return byGroup.get(group) instanceof Line line
-        && line.ids.getOrDefault(id, Long.MAX_VALUE) <= inheritedPlaces;
+  boolean isInherited(String id) {
+    return inherited.contains(id);
   }
 
   private void enter(String group, String id) {
@@ -143,6 +144,16 @@ final class Postponed {
     if (of(message.group()).contains(message.id())) {
       keptUntilMs.put(message.id(), untilMs);
     }
+  }
+
+  /** The node's disk has just got it. If it was lacking, it waits here again, before later ones. */
+  void onFetched(KeptMessage message, long untilMs) {
+    if (lacking.containsKey(message.id())) {
+      var _ = add(message.group(), message.id(), Optional.empty());
+      keptUntilMs.put(message.id(), untilMs);
+    }
+    // A reading that is under way may have ended before it.
+    noteKeptUntil(message, untilMs);
   }
 
   /** Remembers the key of a message that waits here. */
@@ -221,6 +232,7 @@ final class Postponed {
 
   private void forget(String id) {
     keptUntilMs.remove(id);
+    inherited.remove(id);
     if (slots.remove(id) instanceof Slot slot) {
       keyed.computeIfPresent(slot, (_, last) -> last.id.equals(id) ? null : last);
     }
@@ -229,6 +241,10 @@ final class Postponed {
   /** The disk lacks it. Returns whether that is news. */
   boolean noteLacking(String group, String id, long nowMs) {
     if (!lacking.containsKey(id)) {
+      if (lacking.size() >= MOST && !inherited.isEmpty()) {
+        // Most of those that never come were replaced, or expired, long ago.
+        stopSeeking(inherited.getFirst());
+      }
       keptUntilMs.computeIfPresent(
           id, (_, untilMs) -> untilMs > nowMs && lacking.size() < MOST ? untilMs : null);
     }
@@ -272,7 +288,7 @@ final class Postponed {
             stopSeeking(id);
           } else if (groups.contains(group)) {
             var _ = add(group, id, Optional.empty());
-          } else if (!mayYetCome(id)) {
+          } else if (!mayYetCome(id) && !isInherited(id)) {
             stopSeeking(id);
           }
         });
@@ -293,7 +309,7 @@ final class Postponed {
   }
 
   long bytes() {
-    return (long) ENTRY_BYTES * (count + expiresAtMs.size() + keptUntilMs.size())
+    return (long) ENTRY_BYTES * (count + expiresAtMs.size() + keptUntilMs.size() + inherited.size())
         + (long) SLOT_BYTES * slots.size()
         + followerBytes;
   }

@@ -220,9 +220,7 @@ final class Session {
         break;
       }
       // The restart's own gap covers an earlier run's, which may just as well have been replaced.
-      if (held.isEmpty()
-          && postponed.noteLacking(group, id, nowMs)
-          && !postponed.isInherited(group, id)) {
+      if (held.isEmpty() && postponed.noteLacking(group, id, nowMs) && !postponed.isInherited(id)) {
         if (postponed.mayYetCome(id)) {
           inbox.noteGap(group, "pending");
         } else {

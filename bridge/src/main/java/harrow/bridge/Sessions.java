@@ -131,11 +131,21 @@ final class Sessions {
 
   void offerKept(Publication publication, KeptMessage kept) {
     offerKept(publication, kept.id());
-    long untilMs = broker.nowMs() + kept.expiresIn().toMillis();
+    long untilMs = keptUntilMs(kept);
     all().forEach(session -> session.postponed.noteKeptUntil(kept, untilMs));
     if (kept.key().isPresent() && kept.proved()) {
       all().forEach(session -> session.onKeyed(kept));
     }
+  }
+
+  /** The sessions were offered it before the node's disk had it, and some may hold only its id. */
+  void onFetched(KeptMessage kept) {
+    long untilMs = keptUntilMs(kept);
+    all().forEach(session -> session.postponed.onFetched(kept, untilMs));
+  }
+
+  private long keptUntilMs(KeptMessage kept) {
+    return broker.nowMs() + kept.expiresIn().toMillis();
   }
 
   void offerKept(Publication publication, String id) {

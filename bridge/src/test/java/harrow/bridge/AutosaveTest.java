@@ -225,6 +225,44 @@ class AutosaveTest {
     assertThat(rig.say(STORED)).isEqualTo(ACCEPTED + "320a0001670001" + Rig.hex("order"));
   }
 
+  /** B2851. No failure is told, as when the disk was restored, or made room before the start. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void andSoIsOneThatTheNodeFetchesLongAfterARestart(int restarts) throws IOException {
+    chosen = false;
+    start();
+    rig.say(STORED + "8206 0001 000167 01" + "e000");
+    live("1", true);
+    for (int restart = 0; restart < restarts; restart++) {
+      stop();
+      start();
+      rig.broker.onFollowed(new KeptEvent.UpToDate("g", "0"));
+      rig.pass(1000);
+      rig.pass(60_000);
+    }
+
+    for (String text : List.of("1", "2")) {
+      rig.disk.add(kept(text, true));
+      fromDisk(text);
+    }
+    rig.pass(1000);
+
+    assertThat(rig.say(STORED)).isEqualTo(ACCEPTED + "3206000167000131" + "3206000167000232");
+  }
+
+  /** The library would not tell it again, since it has told its live copy. */
+  @Test
+  void evenIfTheFollowerHadToldItAheadOfAFullDisk() throws IOException {
+    rig.say(STORED + "8206 0001 000167 01" + "e000");
+    rig.broker.cursors().on(new KeptEvent.UpToDate("g", "0+b.1-1"));
+    stop();
+
+    start();
+
+    assertThat(rig.followed).isEqualTo(Map.of("g", "0"));
+    assertThat(rig.broker.cursors().isFirst("b.1")).isFalse();
+  }
+
   @Test
   void aGroupThatAWildcardCameToCoverIsJoinedAgain() throws IOException {
     rig.say(STORED + "8206 0001 000123 01" + "e000");

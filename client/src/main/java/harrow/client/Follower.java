@@ -83,7 +83,7 @@ final class Follower {
     this.group = group;
     this.listener = listener;
     this.unlessOnDisk = unlessOnDisk;
-    nodeCursor = after.split("\\+", 2)[0];
+    nodeCursor = KeptIds.before(after);
     told = KeptIds.parse(after);
     ahead = KeptIds.parse(after);
   }

@@ -42,6 +42,11 @@ public final class KeptIds {
     return ids;
   }
 
+  /** What comes before the ids in a text. From there a follower's cursor tells them again. */
+  public static String before(String text) {
+    return text.split("\\+", 2)[0];
+  }
+
   /** The newest ranges that fit, each after a plus sign. */
   public String text(int maxChars) {
     StringBuilder text = new StringBuilder();
