@@ -1067,3 +1067,5 @@ Their pages were written while they were open.
 - [B2719](bugs/B2719-kept-device-loses-a-carried-grant.md): a kept device lost a group that its deputy had granted
 - [B2850](bugs/B2850-leave-without-its-second-copy.md): a leave from a named group was undone, although it should have had a second copy
 - [B2851](bugs/B2851-session-gives-up-a-message-that-is-fetched-late.md): a stored session lost kept messages that its node fetched after a restart
+- [B2852](bugs/B2852-anothers-disk-blinds-assign.md): one field device's damaged store hid every instruction
+- [B2853](bugs/B2853-generation-used-twice.md): a restored authority stranded a device in a group that it took away

@@ -152,6 +152,13 @@ public final class Credential {
     return generation > earlier.generation && hasKeysOf(earlier);
   }
 
+  /**
+   * The same, or else another of its generation, which a restored authority may have used twice.
+   */
+  public boolean mayReplace(Credential earlier) {
+    return generation >= earlier.generation && hasKeysOf(earlier) && !equals(earlier);
+  }
+
   public PublicKeys keys() {
     return new PublicKeys(dhKey, verifyingKey);
   }

@@ -162,7 +162,7 @@ public final class Identity {
 
   public Identity withEarlier(List<Credential> latestFirst) {
     List<Credential> own =
-        latestFirst.stream().filter(credential::isLaterOfSameDevice).limit(MAX_EARLIER).toList();
+        latestFirst.stream().filter(credential::mayReplace).limit(MAX_EARLIER).toList();
     return new Identity(key, credential, authority, pass, peers, wider, own);
   }
 

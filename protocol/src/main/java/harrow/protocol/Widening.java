@@ -9,6 +9,7 @@ import harrow.protocol.link.Links;
 import harrow.protocol.service.Service;
 import harrow.protocol.station.Station;
 import harrow.protocol.wire.MalformedException;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -78,11 +79,12 @@ final class Widening implements Service {
     if (proved.seemsFollowedBy(encoded)) {
       from.widen(check(from, encoded, shown -> shown.widens(proved)));
     } else if (Credential.generationIn(encoded).orElse(null) instanceof Integer generation
-        && generation < proved.generation()
+        && generation <= proved.generation()
+        && !Arrays.equals(encoded, proved.encode())
         && !from.hasNoGrants()
         && !station.revocations.covers(proved.name(), generation)
         && EarlierGrants.lacks(from, generation)) {
-      EarlierGrants.add(from, check(from, encoded, proved::isLaterOfSameDevice));
+      EarlierGrants.add(from, check(from, encoded, proved::mayReplace));
     }
   }
 

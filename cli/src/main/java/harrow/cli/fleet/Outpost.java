@@ -9,6 +9,7 @@ import harrow.client.StoreEvent;
 import harrow.client.Value;
 import harrow.node.fleet.Board;
 import harrow.node.fleet.Report;
+import harrow.store.Replica;
 import harrow.store.Stamp;
 import java.time.Duration;
 import java.util.HashMap;
@@ -43,6 +44,9 @@ final class Outpost {
   /** The node says when it has caught up with its first view, and not with those who came later. */
   private boolean hasLatecomers;
 
+  /** Another member's disk has failed, so the node will not say that it has caught up. */
+  private boolean lacksADisk;
+
   private long newsMs;
   private long metMs = Long.MIN_VALUE;
   private String failure = "";
@@ -71,7 +75,7 @@ final class Outpost {
   void onLeft(long nowMs, String reason) {
     members.keySet().forEach(name -> lastSeenMs.put(name, nowMs));
     members = Map.of();
-    hasView = hasSnapshot = caughtUp = hasLatecomers = false;
+    hasView = hasSnapshot = caughtUp = hasLatecomers = lacksADisk = false;
     failure = reason;
   }
 
@@ -88,11 +92,13 @@ final class Outpost {
       case StoreEvent.SnapshotEnd _ -> hasSnapshot = true;
       case StoreEvent.CaughtUp _ -> {
         caughtUp = true;
+        lacksADisk = false;
         failure = "";
       }
       case StoreEvent.Failed failed -> {
         hasSnapshot = true;
-        failure = failed.reason();
+        lacksADisk = failed.reason().equals(Replica.AWAITS_OTHERS_DISK);
+        failure = lacksADisk ? "" : failed.reason();
       }
     }
   }
@@ -132,9 +138,17 @@ final class Outpost {
   boolean isSettled(long nowMs) {
     return hasMet()
         && !isFetching(nowMs)
-        && members.entrySet().stream()
-            .filter(member -> listed.contains(member.getKey()))
-            .allMatch(member -> member.getValue().equals(reportedAs.get(member.getKey())));
+        && (lacksADisk
+            || members.keySet().stream().filter(listed::contains).allMatch(this::hasReported));
+  }
+
+  private boolean hasReported(String device) {
+    return members.get(device) instanceof String run && run.equals(reportedAs.get(device));
+  }
+
+  /** Whether it is there, and is not perhaps the one whose disk keeps its word from this node. */
+  boolean isInTouchWith(String device) {
+    return lacksADisk ? hasReported(device) : members.containsKey(device);
   }
 
   private boolean hasMet() {
@@ -155,7 +169,8 @@ final class Outpost {
   }
 
   boolean isFetching(long nowMs) {
-    return failure.isEmpty() && (!caughtUp || (hasLatecomers && nowMs - newsMs < QUIET_MS));
+    boolean isQuiet = nowMs - newsMs >= QUIET_MS;
+    return failure.isEmpty() && (lacksADisk ? !isQuiet : !caughtUp || (hasLatecomers && !isQuiet));
   }
 
   /** Whether a device is there, and is exchanging with this node. */

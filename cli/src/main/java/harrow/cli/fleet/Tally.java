@@ -42,7 +42,7 @@ final class Tally {
   void review(Outpost at, String device, String me) {
     List<Errand> standing = Errand.standing(at.board, device);
     errands.addAll(standing);
-    if (at.incarnationOf(device).isEmpty()) {
+    if (!at.isInTouchWith(device)) {
       outOfTouch.add(device);
     }
     for (Instruction.Given own : at.board.instructionsFor(device).toList()) {

@@ -13,6 +13,7 @@ import harrow.node.fleet.Board;
 import harrow.node.fleet.FleetList;
 import harrow.node.fleet.Instruction;
 import harrow.node.fleet.Report;
+import harrow.store.Replica;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,6 +32,21 @@ class SurveyTest {
 
   private final List<FleetList.Device> devices = new ArrayList<>();
   private final Map<String, Outpost> outposts = new LinkedHashMap<>();
+
+  /** B2852. */
+  @Test
+  void anotherDevicesDiskIsNoFailureOfThisNodesAndIsNotWaitedFor() {
+    Outpost port = site("port", List.of("ben", "cho"));
+    view(port, List.of("ben/1", "cho/1"));
+    report(port, "cho", OPS, Duration.ofSeconds(5));
+
+    port.onStore(0, new StoreEvent.Failed(port.group, Replica.AWAITS_OTHERS_DISK));
+
+    assertThat(survey().failures()).isEmpty();
+    assertThat(port.isSettled(0)).isFalse();
+    assertThat(port.isSettled(5000)).isTrue();
+    assertThat(List.of("ben", "cho")).filteredOn(port::isInTouchWith).containsExactly("cho");
+  }
 
   @Test
   void aReportIsCurrentOnlyIfItsRunIsInTheViewAndItIsNotOverdue() {

@@ -119,9 +119,9 @@ final class Visit implements Outlet {
         informed = joined;
         mayBeStale = false;
       }
-      case StoreNotice.WatchFailed _ -> {
+      case StoreNotice.WatchFailed failed -> {
         informed = joined;
-        mayBeStale = true;
+        mayBeStale = !failed.reason().equals(Replica.AWAITS_OTHERS_DISK);
       }
       default -> {}
     }
@@ -152,7 +152,10 @@ final class Visit implements Outlet {
     return informed && view != null;
   }
 
-  /** Whether the store has failed, so that the board may hold what a revocation has voided. */
+  /**
+   * Whether this node's own store has failed, so that the board may hold what a revocation has
+   * voided.
+   */
   boolean mayBeStale() {
     return mayBeStale;
   }

@@ -26,17 +26,16 @@ final class StartingIdentity {
             .load()
             .all();
     Identity identity = assigned.over(installed);
-    if (identity.credential().generation() == 0) {
-      return identity;
-    }
     List<Credential> known =
         Stream.of(
                 CredentialHistory.load(state, installed.authority()),
                 CredentialHistory.load(credentials, installed.authority()),
                 assigned.credential().stream().toList(),
-                preloaded(installed, credentials))
+                identity.credential().generation() == 0
+                    ? List.<Credential>of()
+                    : preloaded(installed, credentials))
             .flatMap(List::stream)
-            .filter(identity.credential()::isLaterOfSameDevice)
+            .filter(identity.credential()::mayReplace)
             .sorted(Credential.BY_RANK.reversed())
             .toList();
     List<Credential> needed = new ArrayList<>();

@@ -3,6 +3,7 @@ package harrow.node.fleet;
 import static harrow.node.fleet.Region.MINUTE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harrow.crypto.CertificateAuthority;
 import harrow.crypto.Credential;
 import harrow.crypto.Entropy;
 import harrow.crypto.Revocation;
@@ -129,6 +130,34 @@ class NarrowedGrantTest {
     region.run(MINUTE);
 
     assertThat(ben.groups()).contains("boats");
+  }
+
+  /** B2853. */
+  @Test
+  void aRestoredAuthorityStrandsNothingByUsingAGenerationTwice() {
+    var first = ben.installed;
+    var restored = CertificateAuthority.create(Entropy.seeded(1));
+    restored.acknowledge(ben.installed.credential());
+    ben.installed =
+        ben.installed.under(region.ca.signAgain("ben", List.of("ops", "boats", ben.fleet())));
+    ben.restart();
+    region.run(MINUTE);
+    saveWhileCutOff();
+    Credential earlier = ben.installed.credential();
+    Credential narrower = restored.signAgain("ben", List.of("ops", ben.fleet()));
+    assertThat(narrower.generation()).isEqualTo(earlier.generation());
+    ben.installed = first.under(narrower).withEarlier(List.of(earlier));
+    ben.named = List.of("ops");
+    ben.restart();
+
+    region.cutOff.clear();
+    region.run(2 * MINUTE);
+
+    assertThat(cho.store.replicas.of("boats").kept().reader().after(null, Long.MAX_VALUE).entries())
+        .hasSize(1);
+    var _ = hq.instruct(ben, "boats", new Instruction.Leave(List.of()));
+    region.run(MINUTE);
+    assertThat(missing()).isEmpty();
   }
 
   private Warrant appoint() {

@@ -11,11 +11,14 @@ import harrow.crypto.CredentialFiles;
 import harrow.crypto.Entropy;
 import harrow.crypto.Identity;
 import harrow.crypto.Pass;
+import harrow.node.clients.Notice;
 import harrow.node.clients.Request;
+import harrow.node.clients.StoreNotice;
 import harrow.node.fleet.Answer.Result;
 import harrow.node.fleet.Instruction.Given;
 import harrow.node.fleet.Region.Device;
 import harrow.node.store.InlineStore;
+import harrow.store.Replica;
 import harrow.testing.OpenBug;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -446,6 +449,18 @@ class ObedienceTest {
     region.run(MINUTE);
 
     assertThat(ana.groups()).containsExactly("ops");
+  }
+
+  /** B2852: a stale board would bar every coordinator that was ever kept at a deputy's end. */
+  @Test
+  void butAnotherMembersDiskLeavesItsBoardSound() {
+    Visit visit = new Visit(ana.switchboard(), "ana", ana.fleet(), _ -> true, () -> {});
+    for (String reason : List.of("the disk is full", Replica.AWAITS_OTHERS_DISK)) {
+      visit.tell(new Notice.FromStore(ana.fleet(), new StoreNotice.WatchFailed(reason)));
+      var _ = visit.advance(region.nowUs);
+
+      assertThat(visit.mayBeStale()).as(reason).isEqualTo(reason.contains("full"));
+    }
   }
 
   @Test

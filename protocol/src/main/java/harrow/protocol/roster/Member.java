@@ -193,8 +193,8 @@ public final class Member implements Comparable<Member> {
    */
   public boolean isProvedBy(Credential credential, long run) {
     return origin.run() == run
-        && (holds(credential)
-            || (credential.generation() > generation && name().equals(credential.name())));
+        && credential.generation() >= generation
+        && name().equals(credential.name());
   }
 
   /** About the memory that they take (O9): each one's text three times over, and nine objects. */
