@@ -1069,3 +1069,4 @@ Their pages were written while they were open.
 - [B2851](bugs/B2851-session-gives-up-a-message-that-is-fetched-late.md): a stored session lost kept messages that its node fetched after a restart
 - [B2852](bugs/B2852-anothers-disk-blinds-assign.md): one field device's damaged store hid every instruction
 - [B2853](bugs/B2853-generation-used-twice.md): a restored authority stranded a device in a group that it took away
+- [B2854](bugs/B2854-done-of-a-leave-that-was-not-signed.md): `assign` said "done" of a leave that the device could not sign

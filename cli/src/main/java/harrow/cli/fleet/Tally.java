@@ -134,7 +134,8 @@ final class Tally {
     String what = first.instruction().words() + ": ";
     String all = String.join(", ", names);
     if (first.is(Answer.Result.DONE)) {
-      return what + Ink.GOOD.on("done by " + Words.list(names));
+      String caveat = first.reason().isEmpty() ? "" : " (" + Words.plain(first.reason()) + ")";
+      return what + Ink.GOOD.on("done by " + Words.list(names)) + caveat;
     }
     return what
         + (first.isWaiting()

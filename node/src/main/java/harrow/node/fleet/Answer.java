@@ -8,7 +8,7 @@ import java.util.Optional;
 /**
  * What a device has made of the instruction with that stamp.
  *
- * @param reason empty if it is done
+ * @param reason mostly empty if it is done
  */
 public record Answer(String stamp, Result result, String reason) {
   public enum Result {

@@ -171,6 +171,14 @@ public final class Board {
         .filter(it -> !here.contains(it.given().stamp()));
   }
 
+  /** Whether the last that the device has said of that group, from any disk, is that it joined. */
+  boolean showsJoinOf(String device, String group) {
+    return at(key(OBEYED, device, group))
+        .flatMap(post -> Obeyed.parse(post.key, post.text))
+        .filter(it -> it.given().instruction().wish() instanceof Instruction.Join)
+        .isPresent();
+  }
+
   private Stream<Post> under(String prefix) {
     return posts.subMap(prefix, prefix + Character.MAX_VALUE).values().stream();
   }

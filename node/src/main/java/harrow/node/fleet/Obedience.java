@@ -227,9 +227,14 @@ final class Obedience {
 
   private void leave(long nowUs, Visit visit, String group) {
     visit.ask(nowUs, new Request.Resign(group, null));
-    if (host.switchboard().protocol().belongs(group)) {
+    if (host.switchboard().protocol().belongs(group)
+        || (!canSignIn(group) && visit.board.showsJoinOf(host.identity().name(), group))) {
       throw new IllegalArgumentException("it has no credential left with which to leave " + group);
     }
+  }
+
+  private boolean canSignIn(String group) {
+    return host.identity().in(group).credential().grants(group);
   }
 
   private void join(long nowUs, String group) {
@@ -363,8 +368,13 @@ final class Obedience {
     }
     boolean isSaved =
         it.group().isEmpty() ? saved.credential().equals(inForce.credential()) : isIn(saved, given);
+    String caveat =
+        it.group().isEmpty() || canSignIn(it.group())
+            ? ""
+            : "it has no credential for %s, and so belongs only if it has lost one"
+                .formatted(it.group());
     return isSaved
-        ? new Answer(stamp, Result.DONE, "")
+        ? new Answer(stamp, Result.DONE, caveat)
         : new Answer(
             stamp, Result.REFUSED, "it has obeyed, but a restart may undo that: " + unsaved);
   }

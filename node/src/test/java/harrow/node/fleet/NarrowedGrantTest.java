@@ -160,6 +160,32 @@ class NarrowedGrantTest {
     assertThat(missing()).isEmpty();
   }
 
+  /** B2854: an image of the whole device, from before the grant, is put back. */
+  @Test
+  void aLeaveThatItCannotSignIsNotDone() {
+    var first = ben.installed;
+    ben.installed = first.under(region.ca.widen(first.credential(), List.of("evac")));
+    ben.restart();
+    region.run(MINUTE);
+    var _ = hq.instruct(ben, "evac", new Instruction.Join());
+    region.run(MINUTE);
+    ben.kill();
+    ben.emptyState();
+    ben.emptySpare();
+    ben.installed = first;
+    ben.start();
+    region.run(MINUTE);
+
+    var leave = hq.instruct(ben, "evac", new Instruction.Leave(List.of()));
+    var needless = hq.instruct(ben, "air", new Instruction.Leave(List.of()));
+    region.run(MINUTE);
+
+    assertThat(hq.boardOf(ben).answerTo(leave).orElseThrow().result())
+        .isEqualTo(Answer.Result.REFUSED);
+    assertThat(hq.boardOf(ben).answerTo(needless).orElseThrow().text())
+        .contains("done", "no credential for air");
+  }
+
   private Warrant appoint() {
     return region
         .ca

@@ -235,6 +235,10 @@ final class Region implements AutoCloseable {
     }
 
     /** Its state directory is empty from its next start on. The spare place is as it was. */
+    void emptySpare() {
+      assertThat(directory.resolve(name).resolve("assigned").toFile().delete()).isTrue();
+    }
+
     void emptyState() {
       disks++;
       memory = Memory.EMPTY;
