@@ -22,7 +22,7 @@ We had hoped for 30 draws of everything, before we knew that one draw of everyth
 | A sequential test against the baseline, and a pooled one (chosen) | About 3,700 core-seconds, and more only where a trial looks worse. |
 
 A clean trial is still red at its first failure. That is stricter than sampling allows, so some shifts will raise a false alarm,
-and `draws extend` is the way to show that one was false. The old bounds on a single run remain in `Ceilings`, wherever 4fefa38b keeps them.
+and `draws extend` was the way to show that one was false. The old bounds on a single run remain in `Ceilings`, wherever 4fefa38b keeps them.
 
 ## Is it as strict?
 
@@ -60,6 +60,22 @@ That came with [the one admission limit](one-limit.md): 24 of 150 draws fail at 
 `draws record` would tighten the baselines, but a trial that becomes clean is then red at its first unlucky draw. We added `ViewLatencyTest` instead. It has no loss or jitter, so five of its six times were the same in every one of 30 or 60 draws, and the heal took 280 to 480 ms.
 
 The planted faults of `PlantedFaultsTest`, `PlantedDeparturesTest` and `PlantedKeepingTest` all still apply, and all are caught.
+
+## Baselines that can only tighten
+
+By a7c5580a the slack was wide. `slow-radio-2` might fail 382 of 1,171 runs and failed none, `hunt-848920` 93 of 100 and none, `slow-drain` all 185 and 18. Three things kept it so.
+
+| what | now |
+| --- | --- |
+| A bug that no longer showed was green. | A trial that fails less often than luck explains once in 1,000 times is red until it is recorded again. |
+| `record` refused a sample if any worst case had risen, which luck alone often does. | The sample joins the old one, and the trial is held to both. It replaces the old one only if nothing has risen. We considered cutting the new amounts down to the old, but the file would then hold runs that never happened. |
+| `extend` could add failures to a clean baseline. | It is gone. A clean trial that fails is traced. |
+
+A clean trial is red at its first failure, so a few hundred clean runs must not make one: a true rate of 1% passes 200 runs one time in seven. Until it has 1,000, such a trial keeps its older sample, and is judged against the clean one by Fisher's test.
+
+`unanswered` had meant both an outcome that came after the run's end and one that never came. The second is now `no_outcome`, which no baseline excuses. Nor does a thin link, or a fault just before the end.
+
+**What the slack had hidden.** `slow-radio-3` failed 195 of 1,315 runs, against its baseline's 33 ([B2830](bugs/B2830-probes-fill-a-slow-radio.md)). The gate had played two draws of it, at 40 ms each. A cheap trial that is not clean now gets 3 s of draws, up to 54.
 
 ## Replaced tests that had become weaker
 

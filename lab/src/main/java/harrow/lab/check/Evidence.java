@@ -8,6 +8,7 @@ import harrow.lab.record.SeatRecord;
 import harrow.lab.record.SeatRecord.Membership;
 import harrow.lab.record.Violations;
 import harrow.lab.schedule.History;
+import harrow.lab.schedule.Situation;
 import harrow.lab.schedule.Step;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -28,6 +29,7 @@ final class Evidence {
   final Rosters rosters;
   final History history;
   final List<Step> steps;
+  final Situation atEnd;
   final long zeroUs;
   final long endUs;
   final Map<Integer, SeatRecord> seats = new TreeMap<>();
@@ -48,6 +50,7 @@ final class Evidence {
     this.rosters = rosters;
     this.history = run.chronicle().of(group);
     this.steps = run.chronicle().steps();
+    this.atEnd = run.chronicle().now();
     this.zeroUs = run.zeroUs();
     this.endUs = run.endUs();
     this.violations = violations;

@@ -56,7 +56,7 @@ final class Outcomes {
     long longAgoUs = evidence.endUs - History.QUIET_US;
     boolean overdue =
         membership.ending() == Ending.OPEN
-            ? hadQuiet(evidence, send)
+            ? hadQuiet(evidence, send) || wasAwaitedInVain(evidence, send)
             : !stoppedReading(membership)
                 && membership.endedUs() <= longAgoUs
                 && !unreadSince(send);
@@ -80,6 +80,18 @@ final class Outcomes {
     return !history.latest().excuses(node)
         && Math.max(history.latest().startUs(), send.sent().submittedUs()) + quietUs
             <= evidence.endUs;
+  }
+
+  /**
+   * A thin link or a late fault excuses a deadline, but not an outcome. For a send as old as this,
+   * the stage ran on until outcomes had ceased to come.
+   */
+  private static boolean wasAwaitedInVain(Evidence evidence, Send send) {
+    int node = send.seat().node();
+    return send.sent().outcome() == null
+        && !evidence.atEnd.paused().get(node)
+        && !evidence.atEnd.stalled().get(node)
+        && send.sent().submittedUs() + History.QUIET_US <= evidence.endUs;
   }
 
   /** A send that crossed with {@code left} has its outcome after it, if the client reads on. */

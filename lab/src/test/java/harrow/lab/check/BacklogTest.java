@@ -42,6 +42,13 @@ class BacklogTest {
   }
 
   @Test
+  void aFaultJustBeforeTheEndDoesNotExcuseThat() {
+    Play play = new Play("at_s = 20, do = 'isolate', sites = 'b'");
+    play.send(0);
+    assertOnly(play.at(22).callTimeAndSettle(), Promise.CLIENT_API, "never had an outcome");
+  }
+
+  @Test
   void anOutcomeAfterTheEndMustStillBeTrue() {
     Play play = new Play();
     Play.Sent message = play.send(0);

@@ -8,30 +8,61 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
- * How one trial fared at one commit.
+ * What one trial is held to: every one of its samples. A later sample joins them, and replaces only
+ * those that it makes needless, so a baseline can only tighten.
  *
- * @param runMs about how long a run took on one core, by which the gate shares out its draws
- * @param runs all of them, from run 0
+ * @param samples the oldest first
  */
-record Baseline(String commit, long runMs, List<Draw> runs) {
+record Baseline(List<Sample> samples) {
   static final Path FILE = Path.of("baseline.txt");
 
-  /** Trials that are worse than their baselines, and by how much. No command adds to it. */
+  /** Trials that are worse than their baselines, and by how much. No command adds one. */
   static final Path COSTS = Path.of("costs.txt");
 
   /** A trial that was never measured may not fail. */
-  static final Baseline NONE = new Baseline("none", 5000, List.of());
+  static final Baseline NONE = new Baseline(new Sample("none", 5000, List.of()));
 
-  private static final String HEADER =
-      """
-      # How often and how badly each trial failed. lab/scripts/draws writes this file, and
-      # docs/testing.md says how the tests hold the code to it. Do not edit it.
-      #
-      # TRIAL COMMIT RUNS MILLISECONDS_A_RUN
-      #   FAILING_RUN KIND=AMOUNT...
-      """;
+  /**
+   * A clean trial is red at its first failure, so one that has failed becomes clean only after so
+   * many runs. They put its rate under 0.3% with 95% confidence, by the rule of three.
+   */
+  static final int RUNS_THAT_CLEAR = 1000;
+
+  Baseline(Sample only) {
+    this(List.of(only));
+  }
+
+  Sample latest() {
+    return samples.getLast();
+  }
+
+  boolean isClean() {
+    return samples.getFirst().failures() == 0;
+  }
+
+  /** The least of its samples', since a busy machine overstates it. */
+  long runMs() {
+    return samples.stream().mapToLong(Sample::runMs).min().orElseThrow();
+  }
+
+  /** The fresh sample must have lost only time, and have as many runs as the latest. */
+  Baseline tightenedBy(Sample fresh) {
+    if (isClean() && fresh.failures() > 0) {
+      return this;
+    }
+    Stream<Sample> needed = samples.stream().filter(old -> !supersedes(fresh, old));
+    Sample timed = new Sample(fresh.commit(), Math.min(runMs(), fresh.runMs()), fresh.runs());
+    return new Baseline(Stream.concat(needed, Stream.of(timed)).toList());
+  }
+
+  private static boolean supersedes(Sample fresh, Sample old) {
+    boolean clears = fresh.failures() == 0 && old.failures() > 0;
+    return fresh.runs().size() >= Math.max(old.runs().size(), clears ? RUNS_THAT_CLEAR : 0)
+        && new Comparison(old.runs(), fresh.runs()).nothingRose();
+  }
 
   /** What the tests hold each trial to. */
   static SortedMap<String, Baseline> inForce() throws IOException {
@@ -53,26 +84,28 @@ record Baseline(String commit, long runMs, List<Draw> runs) {
       } else {
         String[] words = line.split(" ", 4);
         runs = new ArrayList<>(Collections.nCopies(Integer.parseInt(words[2]), Lines.draw("", "")));
-        all.put(words[0], new Baseline(words[1], Long.parseLong(words[3]), runs));
+        all.computeIfAbsent(words[0], _ -> new Baseline(new ArrayList<>()))
+            .samples
+            .add(new Sample(words[1], Long.parseLong(words[3]), runs));
       }
     }
     return all;
   }
 
+  /** The file keeps the comment at its head. */
   static void write(Path file, SortedMap<String, Baseline> all) throws IOException {
-    StringBuilder text = new StringBuilder(HEADER);
-    all.forEach((name, each) -> {
-      text.append(name + " " + each.commit + " " + each.runs.size() + " " + each.runMs + "\n");
-      for (int run = 0; run < each.runs.size(); run++) {
-        if (each.runs.get(run).failed()) {
-          text.append("  " + run + " " + Lines.faultsOf(each.runs.get(run)) + "\n");
+    List<String> lines = new ArrayList<>();
+    Files.readAllLines(file).stream().takeWhile(line -> line.startsWith("#")).forEach(lines::add);
+    all.forEach((name, baseline) -> {
+      for (Sample each : baseline.samples) {
+        lines.add(name + " " + each.commit() + " " + each.runs().size() + " " + each.runMs());
+        for (int run = 0; run < each.runs().size(); run++) {
+          if (each.runs().get(run).failed()) {
+            lines.add("  " + run + " " + Lines.faultsOf(each.runs().get(run)));
+          }
         }
       }
     });
-    Files.writeString(file, text);
-  }
-
-  long failures() {
-    return runs.stream().filter(Draw::failed).count();
+    Files.write(file, lines);
   }
 }

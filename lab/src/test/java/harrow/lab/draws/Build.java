@@ -32,11 +32,11 @@ record Build(String commit, boolean verbose) {
   }
 
   /** By the trials' names. */
-  Map<String, Baseline> play(List<Span> spans) throws IOException {
+  Map<String, Sample> play(List<Span> spans) throws IOException {
     List<String> command = new ArrayList<>(List.of("scripts/draws", "tally", commit));
     spans.forEach(
         span -> command.addAll(List.of(span.trial.name(), "" + span.first, "" + span.end)));
-    Map<String, Baseline> results = new LinkedHashMap<>();
+    Map<String, Sample> results = new LinkedHashMap<>();
     try (BufferedReader lines = start(command).inputReader()) {
       for (Span span : spans) {
         results.put(span.trial.name(), read(span, lines));
@@ -45,7 +45,7 @@ record Build(String commit, boolean verbose) {
     return results;
   }
 
-  private Baseline read(Span span, BufferedReader lines) throws IOException {
+  private Sample read(Span span, BufferedReader lines) throws IOException {
     List<Draw> runs = new ArrayList<>();
     long ms = 0;
     for (int run = span.first; run < span.end; run++) {
@@ -60,7 +60,7 @@ record Build(String commit, boolean verbose) {
         System.out.println(commit + " " + span.trial + ", " + fields[4]);
       }
     }
-    return new Baseline(commit, Math.ceilDiv(ms, runs.size()), runs);
+    return new Sample(commit, Math.ceilDiv(ms, runs.size()), runs);
   }
 
   private static Process start(List<String> command) throws IOException {

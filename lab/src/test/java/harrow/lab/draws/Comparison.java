@@ -37,6 +37,15 @@ record Comparison(List<Draw> before, List<Draw> after) {
     return signs.stream().min(Comparator.comparingDouble(Counts::p)).orElseThrow();
   }
 
+  /** The fall in how often it fails, or in how often one kind shows, that luck explains least. */
+  Counts strongestGain() {
+    Comparison back = reversed();
+    return Stream.concat(
+            Stream.of(back.failures()), kindsIn(before).stream().map(kind -> back.beyond(kind, 0)))
+        .min(Comparator.comparingDouble(Counts::p))
+        .orElseThrow();
+  }
+
   /** Whether no rate and no worst amount is higher than before, with no allowance for luck. */
   boolean nothingRose() {
     List<Counts> all = new ArrayList<>(List.of(failures()));

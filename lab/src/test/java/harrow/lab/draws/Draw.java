@@ -25,7 +25,7 @@ import java.util.stream.Stream;
  * @param figures some times in milliseconds, by which two commits can be compared
  */
 public record Draw(Map<String, Fault> faults, Map<String, Double> figures) {
-  /** Only time may be lost. No baseline can excuse a wrong key, order or outcome. */
+  /** Only time may be lost. No baseline can excuse a wrong key, order or outcome, or none. */
   private static final Set<String> EXCUSABLE =
       Stream.concat(
               Stream.of("late", "unanswered", "missed", "needless", "unsettled"),
@@ -131,7 +131,7 @@ public record Draw(Map<String, Fault> faults, Map<String, Double> figures) {
       return violation.endsWith(", after the end") ? "unanswered" : "late";
     }
     return promise.equals("client_api") && violation.endsWith(" never had an outcome")
-        ? "unanswered"
+        ? "no_outcome"
         : promise;
   }
 

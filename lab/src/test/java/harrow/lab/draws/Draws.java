@@ -3,10 +3,10 @@ package harrow.lab.draws;
 import harrow.lab.draws.Build.Span;
 import harrow.lab.draws.Gate.Ruling;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.StringJoiner;
@@ -15,7 +15,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -56,7 +55,7 @@ final class Draws {
   }
 
   static void main(String[] arguments) throws IOException {
-    CommandLine line = new CommandLine(new Draws(Baseline.read(Baseline.FILE)));
+    CommandLine line = new CommandLine(new Draws(Baseline.inForce()));
     line.setExecutionExceptionHandler((problem, _, _) -> {
       if (!(problem instanceof IllegalArgumentException || problem instanceof IOException)) {
         throw problem;
@@ -68,15 +67,19 @@ final class Draws {
   }
 
   @Command(description = "Judge the working tree as the tests do. Default: every trial.")
-  int judge(@Parameters(paramLabel = TRIAL, defaultValue = "**") List<String> names)
-      throws IOException {
-    baselines.putAll(Baseline.inForce());
+  int judge(
+      @Option(
+              names = "--from",
+              paramLabel = "DRAW",
+              description = "Begin at this draw, to see the verdict under other luck.")
+          int from,
+      @Parameters(paramLabel = TRIAL, defaultValue = "**") List<String> names) {
     List<Ruling> rulings = new ArrayList<>();
     try (ExecutorService cores = Tally.cores()) {
       Gate gate = new Gate(cores);
       List<CompletableFuture<Ruling>> pending =
           Trials.matching(names).stream()
-              .map(trial -> gate.judge(trial, baselineOf(trial)))
+              .map(trial -> gate.judge(trial.fromDraw(from), baselineOf(trial)))
               .toList();
       for (CompletableFuture<Ruling> each : pending) {
         Ruling ruling = each.join();
@@ -119,9 +122,9 @@ final class Draws {
       @Parameters(paramLabel = TRIAL, arity = "1..*") List<String> names)
       throws IOException {
     List<Span> spans = spans(names);
-    Map<String, Baseline> before =
+    Map<String, Sample> before =
         older == null ? playAtBaselines(spans) : new Build(older, verbose).play(spans);
-    Map<String, Baseline> after = new Build(newer, verbose).play(spans);
+    Map<String, Sample> after = new Build(newer, verbose).play(spans);
     List<Counts> failures = new ArrayList<>();
     boolean anyWorse = false;
     for (String name : after.keySet()) {
@@ -149,28 +152,11 @@ final class Draws {
     return anyWorse || p < Gate.HARM ? 1 : 0;
   }
 
-  @Command(description = "Add further runs to trials' baselines, each at its own commit.")
-  void extend(@Parameters(paramLabel = TRIAL, arity = "1..*") List<String> names)
-      throws IOException {
-    List<Span> further = new ArrayList<>();
-    for (Span span : spans(names)) {
-      int known = baselineOf(span.trial()).runs().size();
-      further.add(new Span(span.trial(), known, known + span.end()));
-    }
-    playAtBaselines(further)
-        .forEach((name, more) -> {
-          Baseline old = baselines.get(name);
-          List<Draw> all = Stream.concat(old.runs().stream(), more.runs().stream()).toList();
-          adopt(name, new Baseline(old.commit(), old.runMs(), all));
-        });
-    Baseline.write(Baseline.FILE, baselines);
-  }
-
   @Command(
       name = "record",
       description =
-          "Give a new trial its baseline, or lower the baseline of one that has improved.")
-  void recordBaselines(
+          "Give a new trial its baseline, or tighten the baseline of one that has improved.")
+  int recordBaselines(
       @Option(
               names = "--at",
               paramLabel = "COMMIT",
@@ -181,42 +167,51 @@ final class Draws {
       throws IOException, InterruptedException {
     List<Span> enough = new ArrayList<>();
     for (Span span : spans(names)) {
-      int least = Math.max(LEAST_RECORDED, baselineOf(span.trial()).runs().size());
+      int least = Math.max(LEAST_RECORDED, baselineOf(span.trial()).latest().runs().size());
       enough.add(new Span(span.trial(), 0, Math.max(least, span.end())));
     }
-    new Build(commit, verbose)
-        .pinned()
-        .play(enough)
-        .forEach((name, fresh) -> {
-          Baseline old = baselines.get(name);
-          if (old == null || new Comparison(old.runs(), fresh.runs()).nothingRose()) {
-            adopt(name, fresh);
-          } else {
-            System.out.printf(
-                "%s keeps its baseline, which may only fall%n%s%n%s%n",
-                name, summary(old), summary(fresh));
-          }
-        });
-    Baseline.write(Baseline.FILE, baselines);
+    Map<String, Sample> played = new Build(commit, verbose).pinned().play(enough);
+    int refused = 0;
+    for (Span span : enough) {
+      Sample fresh = played.get(span.trial().name());
+      System.out.println(span.trial() + "\n" + summary(fresh));
+      Optional<String> harm = Gate.unsafe(span.trial(), fresh.runs());
+      if (baselines.get(span.trial().name()) instanceof Baseline old) {
+        harm = harm.or(() -> Gate.worse(new Comparison(old.latest().runs(), fresh.runs())));
+      }
+      if (harm.isPresent()) {
+        System.out.println("  not recorded: " + harm.get());
+        refused++;
+      } else {
+        adopt(span.trial().name(), fresh);
+      }
+    }
+    return refused > 0 ? 1 : 0;
   }
 
-  private void adopt(String name, Baseline fresh) {
-    Baseline old = Objects.requireNonNullElse(baselines.put(name, fresh), Baseline.NONE);
-    boolean newBug = old.failures() == 0 && fresh.failures() > 0;
-    System.out.println(name + (newBug ? " is an open bug: list it in docs/defects.md" : ""));
-    System.out.println(summary(fresh));
+  private static void adopt(String name, Sample fresh) throws IOException {
+    Path file = Baseline.read(Baseline.COSTS).containsKey(name) ? Baseline.COSTS : Baseline.FILE;
+    SortedMap<String, Baseline> all = Baseline.read(file);
+    Baseline old = all.get(name);
+    if (fresh.failures() > 0 && old == null) {
+      System.out.println("  it is an open bug: list it in docs/defects.md");
+    } else if (fresh.failures() > 0 && old.isClean()) {
+      System.out.println("  not recorded: it was clean, and is still held to that");
+    }
+    all.put(name, old == null ? new Baseline(fresh) : old.tightenedBy(fresh));
+    Baseline.write(file, all);
   }
 
-  private Map<String, Baseline> playAtBaselines(List<Span> spans) throws IOException {
+  private Map<String, Sample> playAtBaselines(List<Span> spans) throws IOException {
     Function<Span, String> commit =
         span -> {
           if (!baselines.containsKey(span.trial().name())) {
             throw new IllegalArgumentException(
                 span.trial() + " has no baseline: use record, or compare --before");
           }
-          return baselineOf(span.trial()).commit();
+          return baselineOf(span.trial()).latest().commit();
         };
-    Map<String, Baseline> results = new TreeMap<>();
+    Map<String, Sample> results = new TreeMap<>();
     for (var each : spans.stream().collect(Collectors.groupingBy(commit)).entrySet()) {
       results.putAll(new Build(each.getKey(), verbose).play(each.getValue()));
     }
@@ -233,7 +228,7 @@ final class Draws {
     return baselines.getOrDefault(trial.name(), Baseline.NONE);
   }
 
-  private static String summary(Baseline result) {
+  private static String summary(Sample result) {
     StringJoiner text = new StringJoiner("; ");
     text.add(
         "  %-8s %d of %d failed"

@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 
 /**
  * Tells worse code from unlucky code, by a group-sequential test of each trial against its
- * baseline. It takes a few runs, and more only while they look worse than the baseline.
+ * baseline. It takes a few runs, and more only while they look unlike the baseline.
  */
 final class Gate {
   /**
@@ -21,10 +21,12 @@ final class Gate {
   private static final double DOUBTFUL_RATE = 0.25;
 
   private static final double DOUBTFUL_SIGN = 0.05;
+  private static final double DOUBTFUL_GAIN = 0.05;
 
   /** Processor time for a trial's first look, and for all its looks, by the baseline's clock. */
   private static final long FIRST_MS = 100_000;
 
+  private static final long CHEAP_MS = 3_000;
   private static final long MOST_MS = 400_000;
 
   /**
@@ -75,26 +77,61 @@ final class Gate {
   }
 
   private CompletableFuture<Ruling> decide(Trial trial, Baseline baseline, List<Draw> draws) {
-    Comparison all = new Comparison(baseline.runs(), draws);
-    Counts sign = all.strongestSign();
-    Optional<String> harm =
-        unsafe(trial, draws)
-            .or(() -> sign.p() < HARM ? Optional.of(sign.toString()) : unheardOf(trial, all));
-    int most = mostRuns(trial, baseline);
+    List<Comparison> all =
+        baseline.samples().stream().map(each -> new Comparison(each.runs(), draws)).toList();
+    Optional<String> harm = unsafe(trial, draws);
+    for (Comparison each : all) {
+      harm = harm.or(() -> worse(each)).or(() -> unheardOf(trial, baseline.isClean(), each));
+    }
+    Counts gain = all.getLast().strongestGain();
+    Optional<String> outOfDate = mended(trial, draws).or(() -> slack(trial, gain));
     boolean doubtful =
-        all.failures().p() < DOUBTFUL_RATE || sign.p() < DOUBTFUL_SIGN || all.hasNewKind();
-    Optional<String> mended =
-        trial
-            .openBar()
-            .filter(open -> draws.stream().noneMatch(open::isBrokenBy))
-            .map(open -> open.bug() + " no longer shows here: make its bar an ordinary one");
-    if (harm.isEmpty() && (doubtful || mended.isPresent()) && draws.size() < most) {
+        all.stream().anyMatch(Gate::looksWorse)
+            || gain.p() < DOUBTFUL_GAIN
+            || outOfDate.isPresent();
+    int most = mostRuns(trial, baseline);
+    if (harm.isEmpty() && doubtful && draws.size() < most) {
       return look(trial, baseline, draws, Math.min(3 * draws.size(), most));
     }
     Comparison first =
-        new Comparison(baseline.runs(), draws.subList(0, firstRuns(trial, baseline)));
+        new Comparison(baseline.latest().runs(), draws.subList(0, firstRuns(trial, baseline)));
     return CompletableFuture.completedFuture(
-        new Ruling(trial, first.failures(), all.failures(), harm.or(() -> mended)));
+        new Ruling(trial, first.failures(), all.getLast().failures(), harm.or(() -> outOfDate)));
+  }
+
+  private static boolean looksWorse(Comparison all) {
+    return all.failures().p() < DOUBTFUL_RATE
+        || all.strongestSign().p() < DOUBTFUL_SIGN
+        || all.hasNewKind();
+  }
+
+  static Optional<String> worse(Comparison all) {
+    return Optional.of(all.strongestSign()).filter(sign -> sign.p() < HARM).map(Counts::toString);
+  }
+
+  private static Optional<String> mended(Trial trial, List<Draw> draws) {
+    return trial
+        .openBar()
+        .filter(open -> draws.stream().noneMatch(open::isBrokenBy))
+        .map(open -> open.bug() + " no longer shows here: make its bar an ordinary one");
+  }
+
+  /** A baseline that the code has left behind would let it slide back unseen. */
+  private static Optional<String> slack(Trial trial, Counts gain) {
+    return gain.p() < HARM
+        ? Optional.of(
+            """
+            it has improved: %s in %d of %d runs, against the baseline's %d of %d. Hold it to that:
+                lab/scripts/draws record %s\
+            """
+                .formatted(
+                    gain.what(),
+                    gain.before(),
+                    gain.runsBefore(),
+                    gain.after(),
+                    gain.runsAfter(),
+                    trial))
+        : Optional.empty();
   }
 
   static Optional<String> unsafe(Trial trial, List<Draw> draws) {
@@ -105,8 +142,7 @@ final class Gate {
   }
 
   /** Any fault of a trial that was clean, or one beyond a ceiling that the baseline kept to. */
-  private static Optional<String> unheardOf(Trial trial, Comparison all) {
-    boolean wasClean = all.failures().before() == 0;
+  private static Optional<String> unheardOf(Trial trial, boolean wasClean, Comparison all) {
     for (int run = 0; run < all.after().size(); run++) {
       Draw draw = all.after().get(run);
       for (String kind : draw.faults().keySet()) {
@@ -117,16 +153,14 @@ final class Gate {
             return Optional.of(
                 """
                 %s has %s=%s, and none of the baseline's %d runs has the like.
-                  Is it worse, or was this too rare for the baseline to show? Either command tells:
-                    lab/scripts/draws compare %s
-                    lab/scripts/draws extend %s\
+                  Is it worse, or was this too rare for the baseline to show? This tells:
+                    lab/scripts/draws compare %s\
                 """
                     .formatted(
                         trial.describe(run),
                         kind,
                         draw.faults().get(kind),
                         all.before().size(),
-                        trial,
                         trial));
           }
         }
@@ -135,10 +169,15 @@ final class Gate {
     return Optional.empty();
   }
 
-  /** Ten draws if so many can show its bug, and otherwise two, as far as the time goes. */
+  /**
+   * Ten draws if so many can show its bug, and otherwise two, as far as the time goes. A cheap
+   * trial gets more, unless it is clean: each further run of that one is a chance of a false alarm.
+   */
   private static int firstRuns(Trial trial, Baseline baseline) {
-    boolean often = 20 * baseline.failures() > baseline.runs().size();
-    return Math.max(trial.seeds(), often ? 10 : Math.clamp(FIRST_MS / baseline.runMs(), 1, 2));
+    boolean often = 20 * baseline.latest().failures() > baseline.latest().runs().size();
+    int least = often ? 10 : Math.clamp(FIRST_MS / baseline.runMs(), 1, 2);
+    int cheap = baseline.isClean() ? 0 : Math.clamp(CHEAP_MS / baseline.runMs(), 0, 54);
+    return Math.max(trial.seeds(), Math.max(least, cheap));
   }
 
   private static int mostRuns(Trial trial, Baseline baseline) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import harrow.lab.draws.Gate.Ruling;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
@@ -21,7 +22,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The gate's rules, on invented trials whose true rates are known. */
 class GateTest {
   private static final Draw PASSED = drawWith();
-  private static final String UNANSWERED = "client_api at 1 s: g: message 1 never had an outcome";
+  private static final String NO_OUTCOME = "client_api at 1 s: g: message 1 never had an outcome";
+  private static final String UNANSWERED =
+      "deadlines at 1 s: g: message 1 had its outcome only at 40 s, after the end";
 
   private final SplittableRandom random = new SplittableRandom(1);
 
@@ -47,7 +50,14 @@ class GateTest {
   }
 
   @Test
-  void aWrongOutcomeIsUnsafeAndAMissingOneIsLostTime() {
+  void aSendWithoutAnyOutcomeIsRedEvenIfTheBaselineHasIt() {
+    IntFunction<Draw> never = _ -> drawWith(NO_OUTCOME);
+
+    assertThat(judge(never, never).harm()).get().asString().contains("never had an outcome");
+  }
+
+  @Test
+  void aWrongOutcomeIsUnsafeAndALateOneIsLostTime() {
     assertThat(drawWith(UNANSWERED).lostOnlyTime()).isTrue();
     assertThat(
             drawWith("client_api at 1 s: g: message 1 came back unknown, but ...").lostOnlyTime())
@@ -59,15 +69,52 @@ class GateTest {
     assertThat(judge(_ -> PASSED, run -> run == 1 ? late(0.1) : PASSED).harm())
         .get()
         .asString()
-        .contains("lab/scripts/draws extend example");
+        .contains("lab/scripts/draws compare example");
   }
 
   @Test
-  void anOpenBugThatDoesNotShowIsGreenAndCostsNoFurtherRuns() {
-    Ruling ruling = judge(failing(0.5), _ -> PASSED);
+  void aRareBugThatDoesNotShowIsGreenAndCostsNoFurtherRuns() {
+    Ruling ruling = judge(run -> run % 10 == 0 ? late(1) : PASSED, _ -> PASSED);
 
     assertThat(ruling.harm()).isEmpty();
     assertThat(ruling.failures().runsAfter()).isEqualTo(10);
+  }
+
+  @Test
+  void aBaselineThatTheCodeHasLeftBehindIsRedUntilItIsRecordedAgain() {
+    Baseline stale = new Baseline(sample(100, failing(0.4)));
+
+    assertThat(judge(stale, _ -> PASSED).harm()).get().asString().contains("draws record example");
+    assertThat(judge(stale.tightenedBy(sample(100, _ -> PASSED)), _ -> PASSED).harm()).isEmpty();
+  }
+
+  @Test
+  void aRelapseToAnOldRateIsRed() {
+    Baseline stale = new Baseline(sample(300, failing(0.4)));
+    IntFunction<Draw> betterButOnceLater = run -> run == 50 ? late(3) : PASSED;
+
+    assertThat(judge(stale, failing(0.4)).harm()).isEmpty();
+    assertThat(judge(stale.tightenedBy(sample(300, betterButOnceLater)), failing(0.4)).harm())
+        .isPresent();
+  }
+
+  @Test
+  void recordingAWorseVersionExcusesNothing() {
+    Sample worse = sample(100, failing(0.8));
+
+    for (double rate : List.of(0.0, 0.1)) {
+      Baseline baseline = new Baseline(sample(100, failing(rate))).tightenedBy(worse);
+      assertThat(judge(baseline, failing(0.8)).harm()).isPresent();
+    }
+  }
+
+  @Test
+  void aTrialThatHasFailedIsRedAtItsFirstFailureOnlyAfterAThousandCleanRuns() {
+    Baseline old = new Baseline(sample(100, failing(0.4)));
+    IntFunction<Draw> once = run -> run == 1 ? late(1) : PASSED;
+
+    assertThat(judge(old.tightenedBy(sample(999, _ -> PASSED)), once).harm()).isEmpty();
+    assertThat(judge(old.tightenedBy(sample(1000, _ -> PASSED)), once).harm()).isPresent();
   }
 
   @ParameterizedTest
@@ -93,8 +140,16 @@ class GateTest {
   }
 
   @Test
+  void aCheapTrialGetsEnoughDrawsToShowARareBugThatHasGrown() {
+    List<Draw> before = sample(1000, run -> run % 40 == 39 ? late(1) : PASSED).runs();
+    Baseline cheap = new Baseline(new Sample("before", 40, before));
+
+    assertThat(judge(cheap, run -> run % 7 == 6 ? late(1) : PASSED).harm()).isPresent();
+  }
+
+  @Test
   void aCommonBugGetsTenDrawsHoweverLongTheyTake() {
-    Baseline slow = new Baseline("before", 60_000, List.of(late(1), PASSED));
+    Baseline slow = new Baseline(new Sample("before", 60_000, List.of(late(1), PASSED)));
     Ruling ruling = new Gate(Runnable::run).judge(new Trial("example", _ -> PASSED), slow).join();
 
     assertThat(ruling.failures().runsAfter()).isEqualTo(10);
@@ -102,8 +157,9 @@ class GateTest {
 
   @Test
   void aNewKindOfFaultGetsMoreRunsAndIsRedIfItRecurs() {
-    Ruling once = judge(failing(0.5), run -> run == 3 ? drawWith(UNANSWERED) : PASSED);
-    Ruling often = judge(failing(0.5), run -> run % 10 == 3 ? drawWith(UNANSWERED) : PASSED);
+    IntFunction<Draw> half = run -> run % 2 == 0 ? late(1) : PASSED;
+    Ruling once = judge(half, run -> run == 3 ? drawWith(UNANSWERED) : half.apply(run));
+    Ruling often = judge(half, run -> run % 10 == 3 ? drawWith(UNANSWERED) : half.apply(run));
 
     assertThat(once.harm()).isEmpty();
     assertThat(once.failures().runsAfter()).isEqualTo(162);
@@ -157,7 +213,7 @@ class GateTest {
 
   @Test
   void theBaselineIsWrittenAsItWasRead(@TempDir Path directory) throws IOException {
-    Path copy = directory.resolve("baseline.txt");
+    Path copy = Files.copy(Baseline.FILE, directory.resolve("baseline.txt"));
     Baseline.write(copy, Baseline.read(Baseline.FILE));
 
     assertThat(copy).hasSameTextualContentAs(Baseline.FILE);
@@ -172,8 +228,14 @@ class GateTest {
   }
 
   private static Ruling judge(IntFunction<Draw> before, IntFunction<Draw> after) {
-    Baseline baseline =
-        new Baseline("before", 1000, IntStream.range(0, 100).mapToObj(before).toList());
+    return judge(new Baseline(sample(100, before)), after);
+  }
+
+  private static Sample sample(int runs, IntFunction<Draw> run) {
+    return new Sample("before", 1000, IntStream.range(0, runs).mapToObj(run).toList());
+  }
+
+  private static Ruling judge(Baseline baseline, IntFunction<Draw> after) {
     return new Gate(Runnable::run).judge(new Trial("example", after), baseline).join();
   }
 

@@ -40,6 +40,11 @@ public record Trial(String name, int seeds, IntFunction<Draw> run, Optional<Open
     return new Trial(name, seeds, run, Optional.of(new OpenBar(bug, bar)));
   }
 
+  /** The same trial under other luck: its draws from this one on. */
+  Trial fromDraw(int first) {
+    return new Trial(name, seeds, number -> run.apply(first * seeds + number), openBar);
+  }
+
   /** The function takes a seed, from 1, and a draw. */
   public static Trial overSeeds(String name, int seeds, BiFunction<Integer, Integer, Draw> each) {
     return new Trial(name, seeds, run -> each.apply(1 + run % seeds, run / seeds));
