@@ -6,6 +6,7 @@ from sys import intern
 from typing import Any
 
 from .keepers import Keepers
+from .orders import Orders
 
 Delivery = namedtuple("Delivery", "line t view seq sender id payload proved")
 Violation = namedtuple("Violation", "text lines")
@@ -25,7 +26,8 @@ class Entry:
     node = protocol = audit = unlisted = priority = site = sites = held_because = ABSENT
     proved = after_view = false_receipts = id = payload = ref = result = me = members = disk = clients = ABSENT
     key = stamp = author = clear = cleared = claim = name = fire = rolls = revoked = noted_by = began = code = ABSENT
-    kept_id = stored = devices = ABSENT
+    kept_id = stored = devices = role = keep_s = once = repeat = may_repeat = conflicts = unordered = cursor = ABSENT
+    clock_ms = expires_ms = fresh_ms = gaps = failure = ABSENT
 
     def __init__(self, number, line):
         body = line.pop("body", {})
@@ -86,7 +88,7 @@ class History:
         self.strays = []  # events that belong to no membership or send
         self.events = []  # everything but sends, messages, outcomes and status
         self.keepers = Keepers()
-        self.orders = []  # the lines about kept messages
+        self.orders = Orders()
         self._lives = defaultdict(int)
         for number, line in enumerate(lines, 1):
             self._take(Entry(number, line))
@@ -115,8 +117,8 @@ class History:
     def _take(self, entry):
         if self.events and self.events[-1].kind == "end":
             return
+        self.orders.take(entry)
         if entry.kind.startswith("order_"):
-            self.orders.append(entry)
             return
         self.keepers.take(entry)
         if entry.kind.startswith("keeper_"):

@@ -8,7 +8,10 @@ from . import (
     audits,
     belonging,
     conduct,
+    consumers,
     deadlines,
+    expiry,
+    followers,
     gaps,
     holding,
     kept,
@@ -18,6 +21,7 @@ from . import (
     overload,
     places,
     proofs,
+    tokens,
     values,
     views,
 )
@@ -43,8 +47,12 @@ RULES = (
     *(proofs.nobody_is_accused, proofs.pub_is_true),
     *(values.values_are_genuine, values.values_converge, values.stored_survives, values.later_put_wins),
     *(values.caught_up_is_true, values.wills_fire),
-    *(kept.kept_is_genuine, kept.kept_is_not_lost, kept.kept_comes_once),
+    *(kept.kept_is_genuine, kept.kept_is_not_lost, kept.keys_replace),
     *(kept.kept_is_for_members, kept.receipts_are_true),
+    *(followers.kept_comes_once, followers.followers_skip_nothing, followers.authors_order),
+    *(consumers.told_until_acknowledged, consumers.consumers_hear_once, consumers.kept_through_is_true),
+    *(tokens.tokens_are_remembered, tokens.repeats_are_owned_up_to, tokens.one_copy_of_a_token),
+    *(expiry.expiry_is_on_time, expiry.the_expired_leave_a_gap, expiry.gaps_are_true),
 )
 # What is left goes by the order of the record's lines alone, so a slow machine cannot break it.
 # The exception is `arrival_is_told`, which only picks by the clock the stays that are long enough to judge.
@@ -53,6 +61,7 @@ TIMED = (
     *(overload.overload_is_refused, overload.priority_goes_first, conduct.away_is_not_slow),
     *(gaps.bare_returns_are_told, gaps.calm_causes_no_gap),
     *(proofs.quiet_is_proved, values.caught_up_is_true),
+    *(expiry.expiry_is_on_time, expiry.the_expired_leave_a_gap, expiry.gaps_are_true),
     *(deadlines.deadlines, deadlines.steady, deadlines.leaves_end, deadlines.stall_is_brief),
 )
 UNTIMED = tuple(rule for rule in RULES if rule not in TIMED)
@@ -84,7 +93,7 @@ def report(path, rules):
 
     for name, violations, seen in results:
         counts = "; ".join(f"{what}: {count:,}" for what, count in seen.items())
-        print(f"{len(violations) or 'ok':>6}  {name:22}{counts or 'nothing to judge'}")
+        print(f"{len(violations) or 'ok':>6}  {name:25}{counts or 'nothing to judge'}")
         for violation in violations[:SHOWN]:
             print(f"          {violation.text}")
             if name in ABOUT_TIME:

@@ -15,7 +15,10 @@ HOARDERS = 12  # at 4 MiB each, they would pass the 40 MiB that a node holds for
 DISKS = ("kept", "old", "empty")
 EPISODES = [
     "revoke", "storm", "crash", "pause", "split", "one_way", "bridged", "leave", "stall", "terminate", "storm", "storm",
+    "full_uplinks", "faulty_disks", "wrong_clocks",
 ]
+DISK_FAULT_S = 12
+CLOCK_ERRORS_S = (-400 * 86_400, -4000, -20, 20, 4000, 3 * 86_400)
 
 
 class Faults:
@@ -29,10 +32,9 @@ class Faults:
         self._overload = overload
         self._victim, self._statement = revocation
 
-    async def play(self, seconds, only):
+    async def play(self, seconds, deck):
         end = self._record.now() + seconds
         while True:
-            deck = only or EPISODES
             for episode in self._random.sample(deck, len(deck)):
                 if self._record.now() >= end:
                     return
@@ -119,6 +121,49 @@ class Faults:
         await sleep(SPLIT_S)
         await self.split()
         await flood
+
+    async def full_uplinks(self):
+        """The uplinks turn thin and are flooded. Meanwhile the network splits and heals, and a node crashes."""
+        with self._overload.narrowed():
+            flood = asyncio.create_task(self._overload.flood("normal", 3 * SPLIT_S + 2 * HEAL_S))
+            await sleep(SPLIT_S)
+            await self.split()
+            await sleep(HEAL_S)
+            await self._crash(self._some(1)[0], SPLIT_S, "kept")
+            await flood
+
+    async def faulty_disks(self):
+        """One is full, one fails its syncs and one hangs in them, through a split. Then a fourth is damaged.
+
+        If its node says that it cannot mend that, the disk is replaced, as an operator would.
+        """
+        full, failing, hung, damaged = self._some(4)
+        await gather(
+            full.fill_disk(DISK_FAULT_S),
+            failing.spoil_syncs("error=EIO", DISK_FAULT_S),
+            hung.spoil_syncs(f"delay_enter={DISK_FAULT_S}s", DISK_FAULT_S),
+            self.split(),
+        )
+        await sleep(SPLIT_S)
+        await self._crash(damaged, SPLIT_S, "damaged")
+        await sleep(HEAL_S)
+        if damaged.asks_for_a_new_store():
+            await self._crash(damaged, 0, "empty")
+
+    async def wrong_clocks(self):
+        """Three restart with wrong clocks, one after a reboot. Those leap again in a split, and stay wrong."""
+        rebooted, *_ = nodes = self._some(3)
+        await gather(*(node.kill() for node in nodes))
+        rebooted.reboot()
+        for node in nodes:
+            node.set_clock(self._random.choice(CLOCK_ERRORS_S))
+        await gather(*(node.start() for node in nodes))
+        await sleep(HEAL_S)
+        split = asyncio.create_task(self.split())
+        await sleep(SPLIT_S / 2)
+        for node in nodes:
+            node.set_clock(self._random.choice(CLOCK_ERRORS_S))
+        await split
 
     async def revoke(self):
         """Handed to one side of a split. Then the device returns, beside nodes that have forgotten."""

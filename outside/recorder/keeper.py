@@ -4,7 +4,7 @@ import asyncio
 import json
 from typing import Any, cast
 
-from . import orders
+from . import programs
 from .record import MARK, Record, condense
 
 GROUP = "values"
@@ -51,7 +51,7 @@ class Keeper(asyncio.Protocol):
         event.pop("audit", None)
         if event["event"] == "status":
             rolls = {each["group"]: {field: each.get(field) for field in ROLL} for each in event["groups"]}
-            rolls.pop(orders.GROUP, None)  # its joins are not among the lines that the rules about rolls read
+            rolls.pop(programs.GROUP, None)  # its joins are not among the lines that the rules about rolls read
             self.views_reported |= {each["view"] for each in rolls.values() if each["missing"]}
             event = {"event": "status", "revoked": event["revoked"], "rolls": rolls}
         self._note("in", body=event)

@@ -1,108 +1,69 @@
-"""Kept messages, which go on through every fault in a group and kinds of line of their own."""
+"""The load of kept messages, which goes on through every fault in a group of its own."""
 
 import asyncio
 import itertools
-import json
+from collections.abc import Callable
 from pathlib import Path
 from random import Random
 from typing import Any
 
-from .record import MARK, Record, condense
+from .programs import Auditor, Author, Consumer, Follower
+from .record import MARK, Record
 
-GROUP = "orders"
-SENDS_PER_S = 4
+SENDS_PER_S = 6
 KEEP_S = 3600
+BRIEF_S = (2, 5, 12, 30)
 NEWCOMER_AFTER = 20  # so many have been saved before the last device first joins
 PATIENCE_S = 120  # only so that a hang ends; the rules then say what is wrong
 
 
 class Post:
-    """One node's client over all its connections. It takes the late messages, and follows from its last cursor."""
+    """The programs of one node."""
 
-    def __init__(self, record: Record, node: str, socket: Path) -> None:
-        self.node = node
-        self.members: set[str] = set()
-        self.known: set[str] = set()  # all that it has seen in a view, on its present disk
-        self.followed: set[str] = set()  # refs
-        self.saved: dict[str, str] = {}  # the id of each ref
-        self.open_sends: set[str] = set()
-        self.has_listed = False
-        self._record = record
-        self._socket = socket
-        self._writer: asyncio.StreamWriter | None = None
-        self._cursor: dict[str, str] = {}
+    def __init__(self, record: Record, node: str, socket: Path, random: Random) -> None:
+        self.author = Author(record, node, socket, Random(random.random()))
+        self.follower = Follower(record, node, socket, Random(random.random()))
+        self.consumer = Consumer(record, node, socket, Random(random.random()))
+        self.auditor = Auditor(record, node, socket, random)
+        self.programs = (self.author, self.follower, self.consumer)
 
-    async def attend(self) -> None:
-        while True:
-            try:
-                reader, self._writer = await asyncio.open_unix_connection(self._socket, limit=1 << 20)
-                self.request("join")
-                self.request("follow", ref="follow", **self._cursor)
-                while (line := await reader.readline()).endswith(b"\n"):
-                    self._hear(json.loads(line))
-            except (FileNotFoundError, ConnectionError):
-                pass  # its node is down
-            if self._writer:
-                self._writer.close()
-            self._writer, self.members, self.open_sends = None, set(), set()
-            await asyncio.sleep(0.2)
-
-    def _hear(self, event: dict[str, Any]) -> None:
-        event.pop("audit", None)
-        if "id" in event:
-            event["kept_id"] = event.pop("id")
-        self._record.add("order_in", node=self.node, body=condense(event))
-        if event.get("ref") == "follow" and "cursor" in event:
-            self._cursor = {"after": event["cursor"]}
-        match event["event"], event.get("ref"):
-            case "view", _:
-                self.members = {member.partition("/")[0] for member in event["members"]}
-                self.known |= self.members
-            case "saved", _:
-                self.saved[event["ref"]] = event["kept_id"]
-            case "outcome", _:
-                self.open_sends.discard(event["ref"])
-            case "logged", "follow":
-                self.followed.add(event["id"])
-            case "log_end", "log":
-                self.has_listed = True
-
-    def request(self, op: str, **fields: Any) -> None:
-        if self._writer:
-            body = {"op": op, "group": GROUP, **fields}
-            line = json.dumps(body).encode() + b"\n"
-            self._record.add("order_out", node=self.node, body=condense(body))
-            self._writer.write(line)
+    def has(self, label: str) -> bool:
+        return label in self.follower.told and self.consumer.has(label)
 
 
 class Orders:
-    def __init__(self, record: Record, random: Random, sockets: dict[str, Path]) -> None:
-        self._posts = {node: Post(record, node, socket) for node, socket in sockets.items()}
+    def __init__(self, record: Record, random: Random, sockets: dict[str, Path], calm_s: float | None) -> None:
+        """Without `calm_s` no message expires, and the calm lasts only until all have all that they are owed."""
+        self._record = record
+        self._posts = {node: Post(record, node, socket, random) for node, socket in sockets.items()}
         self._random = random
-        self._owed: dict[str, set[str]] = {}  # the devices, for each ref
+        self._calm_s = calm_s
+        self._owed: dict[str, set[str]] = {}  # the devices, for each label that lasts and is not replaced
+        self._latest: dict[tuple[str, str], str] = {}  # the label for each author and key
         self._ending = False
 
     async def flow(self) -> None:
-        """Runs until `end` is called, and then has every node list what it holds."""
+        """Runs until `end` is called, waits out the calm, and then has every node list what it holds."""
         *founders, newcomer = posts = list(self._posts.values())
-        attending = [asyncio.create_task(post.attend()) for post in founders]
+        attending = [asyncio.create_task(each.attend()) for post in founders for each in post.programs]
+        is_awaited = True
         for number in itertools.count():
-            is_due = self._ending or sum(len(post.saved) for post in posts) >= NEWCOMER_AFTER
-            if is_due and len(attending) < len(posts):
-                attending.append(asyncio.create_task(newcomer.attend()))
+            if is_awaited and (self._ending or sum(len(post.author.saved) for post in posts) >= NEWCOMER_AFTER):
+                attending += [asyncio.create_task(each.attend()) for each in newcomer.programs]
+                is_awaited = False
             if self._ending:
                 break
             await asyncio.sleep(self._random.expovariate(SENDS_PER_S))
-            self._act(self._random.choice(posts), f"order#{number}")
-        for _ in range(PATIENCE_S):
-            await asyncio.sleep(1)
-            if self._agree():
-                break
-        for post in posts:
-            post.request("log", ref="log")
-        for _ in range(PATIENCE_S):
-            if not all(post.has_listed for post in posts):
-                await asyncio.sleep(1)
+            if (author := self._random.choice(posts).author).members:
+                for part in range(self._random.choice([1] * 8 + [3])):
+                    self._act(author, f"order#{number}.{part}")
+        self._record.add("order_calm")
+        for program in (each for post in posts for each in post.programs):
+            program.is_calm = True
+        await (asyncio.sleep(self._calm_s) if self._calm_s else self._await(self._agree))
+        attending += [asyncio.create_task(post.auditor.attend()) for post in posts]
+        await self._await(lambda: all(map(self._has_been_audited, posts)))
+        self._record.add("order_end")
         for task in attending:
             task.cancel()
 
@@ -111,20 +72,62 @@ class Orders:
 
     def on_lost_disk(self, node: str) -> None:
         if post := self._posts.get(node):
-            post.known.clear()
-            post.followed.clear()
-            post.saved.clear()
+            post.author.known.clear()
+            post.author.saved.clear()
+            post.follower.told.clear()
 
-    def _act(self, post: Post, ref: str) -> None:
-        if post.saved and self._random.random() < 0.1:
-            post.request("receipts", ref=ref, id=next(reversed(post.saved.values())), follow=True)
-        elif post.members:
-            post.open_sends.add(ref)
-            self._owed[ref] = set(post.known)
-            text = f"{MARK}{ref}|".ljust(int(2 ** self._random.uniform(5, 11)), ".")
-            post.request("send", ref=ref, keep_s=KEEP_S, text=text)
+    @staticmethod
+    async def _await(done: Callable[[], bool]) -> None:
+        for _ in range(PATIENCE_S):
+            await asyncio.sleep(1)
+            if done():
+                return
+
+    def _act(self, author: Author, label: str) -> None:
+        acts = {self._send: 5, self._send_once: 2, self._repeat: 2, self._replace: 2, self._ask_for_receipts: 1}
+        acts |= {self._send_brief: 2} if self._calm_s else {}
+        self._random.choices(list(acts), list(acts.values()))[0](author, label)
+
+    def _send(self, author: Author, label: str, **options: Any) -> None:
+        self._owed[label] = set(author.known)
+        text = f"{MARK}{label}|".ljust(int(2 ** self._random.uniform(5, 11)), ".")
+        hold = {"hold_ms": 0} if not options.get("once") and self._random.random() < 0.1 else {}
+        author.send(label, **({"keep_s": KEEP_S, "text": text} | hold | options))
+
+    def _send_once(self, author: Author, label: str) -> None:
+        self._send(author, label, once=label)
+
+    def _repeat(self, author: Author, label: str) -> None:
+        """Mostly with the token's own payload."""
+        if tokens := list(author.with_tokens)[-6:]:
+            token = self._random.choice(tokens)
+            if self._random.random() < 0.8:
+                author.send(token, **author.with_tokens[token])
+            else:
+                self._send(author, label, once=token)
+
+    def _replace(self, author: Author, label: str) -> None:
+        """The key changes every 20 s, so that each fault leaves some behind."""
+        key = f"key/{int(self._record.now() // 20)}"
+        self._owed.pop(self._latest.get((author.node, key), ""), None)
+        self._latest[author.node, key] = label
+        self._send(author, label, key=key)
+
+    def _send_brief(self, author: Author, label: str) -> None:
+        self._send(author, label, keep_s=self._random.choice(BRIEF_S))
+        del self._owed[label]
+
+    def _ask_for_receipts(self, author: Author, label: str) -> None:
+        if author.saved:
+            author.request("receipts", ref=label, id=next(reversed(author.saved.values())), follow=True)
 
     def _agree(self) -> bool:
-        everything = {each for post in self._posts.values() for each in (*post.followed, *post.saved)}
-        at_rest = all(post.members == set(self._posts) and not post.open_sends for post in self._posts.values())
-        return at_rest and all(ref in self._posts[node].followed for ref in everything for node in self._owed[ref])
+        posts = self._posts
+        everything = {each for post in posts.values() for each in (*post.follower.told, *post.author.saved)}
+        at_rest = all(post.author.members == set(posts) and not post.author.open_sends for post in posts.values())
+        return at_rest and all(posts[node].has(label) for label in everything for node in self._owed.get(label, ()))
+
+    def _has_been_audited(self, post: Post) -> bool:
+        due = post.auditor.held & self._owed.keys()
+        have_caught_up = bool(self._calm_s) or all(map(post.has, due))
+        return post.auditor.has_read and due <= post.auditor.consumed and have_caught_up

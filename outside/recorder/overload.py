@@ -1,10 +1,13 @@
 """More traffic than the uplinks carry, with probes of every priority sent into it."""
 
 from asyncio import gather, sleep
+from collections.abc import Iterator
+from contextlib import contextmanager
 
 FLOODED, OTHER = "ops", "all"
 FLOODERS = 3
 EXCESS = 2  # one copy of the flood is this many uplinks, and a message must leave its site at least once
+NARROW_MBIT_S = 4
 SIZE = 8 * 1024
 HOLD_MS = 3000
 SECONDS = 15
@@ -13,19 +16,31 @@ PRIORITIES = ("bulk", "normal", "urgent")
 
 
 class Overload:
-    def __init__(self, record, traffic, uplink_mbit_s):
+    def __init__(self, record, traffic, uplink_mbit_s, set_uplinks):
         self._record = record
         self._traffic = traffic
-        self._per_s = EXCESS * uplink_mbit_s * 1e6 / 8 / SIZE
+        self._uplink_mbit_s = uplink_mbit_s
+        self._set_uplinks = set_uplinks
+
+    @contextmanager
+    def narrowed(self) -> Iterator[None]:
+        usual = self._uplink_mbit_s
+        self._set(min(usual, NARROW_MBIT_S))
+        yield
+        self._set(usual)
+
+    def _set(self, mbit_s: float) -> None:
+        self._uplink_mbit_s = mbit_s
+        self._set_uplinks(mbit_s)
 
     async def play(self, priority):
         await gather(self.flood(priority, SECONDS), self._probe(FLOODED), self._probe(OTHER))
 
     async def flood(self, priority, seconds):
         self._record.add("flood", group=FLOODED, priority=priority, seconds=seconds)
-        start = self._record.now()
-        for number in range(int(seconds * self._per_s)):
-            await sleep(max(0, start + number / self._per_s - self._record.now()))
+        start, per_s = self._record.now(), EXCESS * self._uplink_mbit_s * 1e6 / 8 / SIZE
+        for number in range(int(seconds * per_s)):
+            await sleep(max(0, start + number / per_s - self._record.now()))
             flooders = self._traffic.senders(FLOODED)[:FLOODERS]
             self._traffic.send_from(flooders[number % len(flooders)], FLOODED, SIZE, priority=priority, hold_ms=HOLD_MS)
 

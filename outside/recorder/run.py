@@ -3,13 +3,13 @@
 import asyncio
 import os
 import subprocess
-from pathlib import Path
 from random import Random
 
-from . import delay, orders
-from .faults import HEAL_S, Faults
+from . import delay, orders, programs
+from .faults import EPISODES, HEAL_S, Faults
 from .keeper import GROUP
 from .keeping import Keeping
+from .namespaces import HOME, make_home
 from .network import PORT, Network
 from .node import Node
 from .overload import Overload
@@ -21,8 +21,6 @@ SITES = 4
 PEERS = 5
 GROUP_SIZES = {"ops": 9, "signed": 6, "medics": 5, "pair": 2}
 LONGEST_HOLD_S = 30
-# A tmpfs of this mount namespace alone, so that no key or socket outlives the run.
-HOME = Path("/dev/shm")
 
 
 def enrol(harrow, grants, victim):
@@ -34,7 +32,7 @@ def enrol(harrow, grants, victim):
     authority("init", "ca")
     for granted in set(grants.values()):
         names = [name for name in grants if grants[name] == granted]
-        authority("issue", "ca", "--groups", ",".join((*granted, GROUP, orders.GROUP)), "--out", "keys", *names)
+        authority("issue", "ca", "--groups", ",".join((*granted, GROUP, programs.GROUP)), "--out", "keys", *names)
     authority("revoke", "ca", victim)
     return (HOME / f"{victim}.revocation").read_text().split()[1]
 
@@ -78,7 +76,7 @@ async def drain(record, nodes):
 
 async def play(harrow, given):
     given.out.mkdir(parents=True, exist_ok=True)
-    await asyncio.to_thread(subprocess.run, ["mount", "-t", "tmpfs", "outside", str(HOME)], check=True)
+    make_home()
     random = Random(given.seed)
     addresses = {f"n{index:02}": f"10.0.{index % SITES}.{index + 1}" for index in range(given.nodes)}
     names = list(addresses)
@@ -91,8 +89,8 @@ async def play(harrow, given):
     places = {"sites": {name: site_of(ip) for name, ip in addresses.items()}, "labelled": not given.no_labels}
     record.add("plan", seed=given.seed, grants=grants, round_trip_ms=given.rtt, loss_percent=given.loss, **places)
     network = Network(record, addresses, given.loss)
-    if given.rtt:
-        delay.start([f"10.0.{site}.0/24" for site in range(SITES)], given.rtt, given.uplink)
+    sites = [f"10.0.{site}.0/24" for site in range(SITES)]
+    set_uplinks = delay.start(sites, given.rtt, given.uplink) if given.rtt else None
     nodes = make_nodes(harrow, record, random, addresses, grants, given)
     await asyncio.gather(*(node.start() for node in nodes.values()))
     for node in nodes.values():
@@ -104,7 +102,7 @@ async def play(harrow, given):
     sockets = {name: node.socket for name, node in nodes.items() if name != victim}
     keeping = Keeping(record, Random(f"keeping {given.seed}"), harrow, sockets)
     tour = Tour(record, random, nodes, network, keeping)
-    ordering = orders.Orders(record, Random(f"orders {given.seed}"), sockets)
+    ordering = orders.Orders(record, Random(f"orders {given.seed}"), sockets, None if given.untimed else given.calm)
     for node in nodes.values():
         node.on_lost_disk = [keeping.on_lost_disk, ordering.on_lost_disk]
     async with asyncio.TaskGroup() as running:
@@ -117,9 +115,10 @@ async def play(harrow, given):
             await asyncio.sleep(HEAL_S)
             for node in nodes.values():
                 node.copy_disk()
-            overload = Overload(record, traffic, given.uplink)
+            overload = Overload(record, traffic, given.uplink, set_uplinks)
             faults = Faults(record, random, nodes, network, traffic, overload, (victim, statement))
-            await faults.play(given.seconds, given.only)
+            deck = given.only or [each for each in EPISODES if given.rtt or each != "full_uplinks"]
+            await faults.play(given.seconds, deck)
         for task in background:
             task.cancel()
         keeping.end()

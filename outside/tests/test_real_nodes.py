@@ -10,6 +10,7 @@ OPTIONS = ["--untimed", "--nodes", "12", "--rate", "60", "--mixed"]
 MUST_HAVE_JUDGED = ["one_key", "moved_with", "key_audit", "one_order", "one_outcome", "stable_is_saved", "sender_order"]
 MUST_HAVE_JUDGED += ["gaps_are_told", "senders_are_proved", "values_converge", "kept_is_not_lost"]
 MUST_HAVE_JUDGED += ["missing_is_remembered", "arrival_is_told"]
+MUST_HAVE_JUDGED += ["authors_order", "followers_skip_nothing", "told_until_acknowledged", "consumers_hear_once"]
 
 
 class RealNodes(unittest.TestCase):

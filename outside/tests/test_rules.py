@@ -7,16 +7,8 @@ from checker import verdict
 from checker.history import History
 from checker.sides import components
 
-from . import sound
-
-
-def find(lines, tag):
-    (line,) = [line for line in lines if line["tag"] == tag]
-    return line
-
-
-def change(tag, **fields):
-    return lambda lines: (line := find(lines, tag)).get("body", line).update(fields)
+from . import planted_orders, sound
+from .doctoring import change, delay, drop, find, rename, repeat
 
 
 def misstate(tag, **fields):
@@ -25,31 +17,6 @@ def misstate(tag, **fields):
 
 def misreport(tag, **fields):
     return lambda lines: find(lines, tag)["body"]["rolls"]["values"].update(fields)
-
-
-def drop(*tags):
-    return lambda lines: [lines.remove(find(lines, tag)) for tag in tags]
-
-
-def delay(seconds, *tags):
-    return lambda lines: [find(lines, tag).update(t=find(lines, tag)["t"] + seconds) for tag in tags]
-
-
-def repeat(tag, at, **fields):
-    def doctor(lines):
-        lines.append(line := copy.deepcopy(find(lines, tag)) | {"t": at, "tag": None})
-        line["body"].update(fields)
-
-    return doctor
-
-
-def rename(old, new):
-    def renamed(value):
-        if isinstance(value, dict):
-            return {key: renamed(each) for key, each in value.items()}
-        return [renamed(each) for each in value] if isinstance(value, list) else new if value == old else value
-
-    return lambda lines: lines.__setitem__(slice(None), renamed(lines))
 
 
 def rival(asked=120, answered=120.1, confirmed=True, node="b", group="g"):
@@ -276,16 +243,7 @@ DOCTORED = {
     "a will that fired too soon": ("wills_fire", "claim stood", delay(1, "hang up")),
     "a discarded will that fired": ("wills_fire", "discarded", repeat("s2 a1", 45, id="s3", key="gauge")),
     "a will over a later connection": ("wills_fire", "later connection", repeat("s8 a1", 45, id="s5", stamp="s9")),
-    "an altered order": ("kept_is_genuine", "nobody had", change("kept o1 c", payload="other")),
-    "an id that is used twice": ("kept_is_genuine", "shares one", change("message o2 a", kept_id="a.o1")),
-    "an unproved order": ("kept_is_genuine", "not proved", change("kept o1 c", proved=False)),
-    "an order that was never told": ("kept_is_not_lost", "joined client of c", drop("kept o2 c")),
-    "an order that a cursor skipped": ("kept_is_not_lost", "follower of c", drop("follow o1 c")),
-    "an order that a disk lost": ("kept_is_not_lost", "log of a", drop("log o1 a")),
-    "an order told twice": ("kept_comes_once", "twice", repeat("follow o1 c", 86)),
-    "orders out of order": ("kept_comes_once", "author's order", delay(1, "log o1 c")),
-    "history for a newcomer": ("kept_is_for_members", "newcomer", lambda lines: find(lines, "kept o1 c").update(node="b")),
-    "a receipt from the dead": ("receipts_are_true", "while it was dead", change("receipts o1", stored=["a", "c"])),
+    **planted_orders.DOCTORED,
 }
 
 
@@ -308,6 +266,11 @@ class RulesTest(unittest.TestCase):
 
     def test_every_rule_is_shown_to_fail(self):
         self.assertEqual({case[0] for case in DOCTORED.values()}, {rule.__name__ for rule in verdict.RULES})
+
+    def test_what_the_promises_of_kept_messages_allow(self):
+        for what, (rule, *edits) in planted_orders.ALLOWED.items():
+            with self.subTest(what):
+                self.assertNotIn(rule, objections(*edits))
 
     def test_a_higher_priority_may_overtake(self):
         self.assertNotIn("sender_order", objections(*SWAPPED, change("send m2", priority="urgent")))
