@@ -169,6 +169,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [A stricter judge](stricter-judge.md)
 - [Older tests that were changed](changed-tests.md)
 - [Telling worse from unlucky in the lab's tests](worse-or-unlucky.md)
+- [Cutting the power in the tests](power-cuts.md)
 - [Draws for the tests of `protocol` and `security`](test-draws.md)
 - [Real-time tests that failed by chance](tests-by-chance.md)
 - [Running the tests side by side](test-time.md)
@@ -193,6 +194,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [Getting round the fixes](getting-round-the-fixes.md)
 - [What the second hunt found](hunt.md)
 - [Past runs of the outside checks](promise-runs.md)
+- [One checker for real nodes](one-checker.md)
 - [Checking promise 8 and the store from outside](checking-promise-8.md)
 - [Runs of the fuzzers](fuzzing-runs.md)
 - [A minute's flood](results/flood.md)
@@ -1065,6 +1067,9 @@ Their pages were written while they were open.
 - [B2717](bugs/B2717-the-first-to-restart-waits-for-the-rest.md): the first device of a site to restart waits for the rest (open)
 - [B2718](bugs/B2718-formula-under-another-separator.md): a record's text could run in a spreadsheet that expects another separator
 - [B2719](bugs/B2719-kept-device-loses-a-carried-grant.md): a kept device lost a group that its deputy had granted
+- [B2830](bugs/B2830-probes-fill-a-slow-radio.md): probes of a silent peer filled a slow radio
+- [B2831](bugs/B2831-late-heal-after-a-power-cut.md): two devices meet late after all sites have lost power (open)
+- [B2832](bugs/B2832-overloaded-root-sheds-slowly.md): an overloaded root can keep five children for 10 s (open)
 - [B2850](bugs/B2850-leave-without-its-second-copy.md): a leave from a named group was undone, although it should have had a second copy
 - [B2851](bugs/B2851-session-gives-up-a-message-that-is-fetched-late.md): a stored session lost kept messages that its node fetched after a restart
 - [B2852](bugs/B2852-anothers-disk-blinds-assign.md): one field device's damaged store hid every instruction

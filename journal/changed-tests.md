@@ -38,3 +38,30 @@ The others, a SIGTERM one second after a start (B514) and a starved node among c
 
 `PlantedDataPathTest.aLinkThatRepairsNoMessagesIsCaught` asked that messages be missed under seed 1. The stalled view's end sends them again, and now and then that is in time: under one seed of five before the changes to a backlog's order, and two after.
 Such a run still fails, by its needless view. The test now asks that each of three seeds fail, and that messages be missed under one at least. A second reader found that looser in one respect, since any seed may now be that one, and had the control run under all three.
+That still left one redraw in sixteen red, since three seeds in a row can all be in time. It now plays further seeds, up to sixteen, until one has missed a message. Each must still fail with the fault, and pass without.
+
+## Cases that had been dropped or eased
+
+| case | now |
+| --- | --- |
+| An emptied author's replacement and order, under a slow clock and a reboot | It is back in `HiddenByClocksTest`, and is expected to fail (B1410, B1411). It passed at 07192c7e. The order is lost even without the reboot. |
+| Time switched off, beside a witness that stayed up (B435) | Expected to fail there too, since that cure is known. |
+| A client that closes before it is accepted (B700) | `LocalUsersTest` asks again that it get in, and is expected to fail. |
+| A burst, a change of view, a quiet group or an overload of all moves nobody | The four are back in `BalancerTest`, and pass. |
+| A starved forwarder is left within 5 s | It is back, and is expected to fail (B1631). |
+| A root rests on a full machine | It is back in `BatchClockTest`, and passes. |
+| A kept message that is sent while the recorder's node starts on an empty disk | `ArchiveIT` sends one before it waits for the view. It has no `--min-members`, which a view that still lists the dead node could not meet. |
+| A key that the same authority makes for the same name opens no store | It is a second case in `StoreKeyTest`, and passes. |
+| The manual's figures are of two commits at most | They are of three, and one was not named. `PublishedFiguresTest` now also reads links, and is expected to fail (B78). |
+
+## Tests that passed by luck
+
+These pass their first draws, and fail others. Each now has its rate at a7c5580a in `open-bugs.txt`, which it may not exceed.
+
+| test | draws that fail | bug |
+| --- | --- | --- |
+| `PowerCutTest.theyAlsoMeetWhenTheirRoutersReturnLater` | 26 of 100 | [B2831](bugs/B2831-late-heal-after-a-power-cut.md) |
+| `PowerCutTest.twoThatWereNeverNeighboursMeet`, with 40 sites | 2 of 100 | B2831 |
+| `NarrowUplinkTest.aShapersLargeBucketDoesNotPassForAWideUplink` | 6 of 100 | B879, with a smaller bucket |
+| `SlowWifiTest.aLocalNetworkIsFoundIfItIsWiderThanTheUplink`, cases 2 and 3 | 2 and 1 of 100 | B2161, like its first case |
+| `BalancerTest.childrenComeBackWhenTheLoadHasGone` | 4 of 29 | [B2832](bugs/B2832-overloaded-root-sheds-slowly.md) |

@@ -10,6 +10,6 @@
 A socket filter could drop every first SYN, so that the bridge finds the owner while the client waits to try again. That does not tell closed sockets apart, but keeps them from arising, for a second at every connection and a poll of the table for ever. It was not built.
 Nothing false is said: no CONNACK or PUBACK is given, and MQTT tells a client that does not wait to expect this (MQTT 5, section 3.1.4).
 
-**Test.** `LocalUsersTest.aClientThatClosedBeforeItWasAcceptedIsRefusedWhoeverItWas`.
+**Test.** `LocalUsersTest.ourOwnUserGetsInThoughItDidNotWaitForAnAnswer`, which is expected to fail.
 
 **Found by** reading, while B505 was mended.

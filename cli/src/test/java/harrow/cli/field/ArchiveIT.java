@@ -56,6 +56,8 @@ class ArchiveIT {
       hq.shows("the node is away");
       field.ana.run("rm -r state/harrow/ana");
       field.ana.startNode();
+      field.cho.run("harrow pub ops --keep 1h early"); // perhaps in a view with the dead node
+      awaitIn("record-hq", "\"early\"");
       field.ana.sees(3);
       field.cho.run("harrow pub ops --keep 1h --min-members 3 last");
       awaitIn("record-hq", "\"last\"");

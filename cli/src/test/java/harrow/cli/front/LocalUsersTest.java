@@ -2,6 +2,7 @@ package harrow.cli.front;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harrow.testing.OpenBug;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.StandardProtocolFamily;
@@ -38,15 +39,19 @@ class LocalUsersTest {
     }
   }
 
-  /** The kernel keeps no owner for a closed socket, so it may be any user's (B700). */
+  /**
+   * The kernel keeps no owner for a closed socket, so a mend must learn it sooner. To admit every
+   * closed socket is none.
+   */
   @Test
-  void aClientThatClosedBeforeItWasAcceptedIsRefusedWhoeverItWas() throws IOException {
+  @OpenBug(id = "B700", failsWith = "closed before it was accepted")
+  void ourOwnUserGetsInThoughItDidNotWaitForAnAnswer() throws IOException {
     LocalUsers users = new LocalUsers(directory.resolve("gone"));
     try (var port = ServerSocketChannel.open().bind(new InetSocketAddress("127.0.0.1", 0))) {
       SocketChannel.open(port.getLocalAddress()).close();
       try (SocketChannel served = port.accept()) {
         served.configureBlocking(false);
-        assertThat(users.admit(served)).as("a client that closed before it was accepted").isFalse();
+        assertThat(users.admit(served)).as("a client that closed before it was accepted").isTrue();
       }
     }
   }

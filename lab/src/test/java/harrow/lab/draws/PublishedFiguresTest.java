@@ -2,6 +2,7 @@ package harrow.lab.draws;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harrow.testing.OpenBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,11 +10,12 @@ import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
-/** Each figure in the manual names the commit that it was measured at. */
+/** Each figure in the manual names the commit that it was measured at, in words or in a link. */
 class PublishedFiguresTest {
-  private static final Pattern COMMIT = Pattern.compile("`[0-9a-f]{8}`");
+  private static final Pattern COMMIT = Pattern.compile("(?<=[`/])[0-9a-f]{8}(?=[`.])");
 
   @Test
+  @OpenBug(id = "B78", failsWith = "commits that were measured")
   void allAreOfOneVersionOrOfTheOneThatItIsComparedWith() throws IOException {
     String manual = Files.readString(Path.of("../docs/performance.md"));
 

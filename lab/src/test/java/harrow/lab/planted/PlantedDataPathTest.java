@@ -11,7 +11,6 @@ import harrow.lab.report.Measurements;
 import harrow.lab.report.Report;
 import harrow.lab.scenario.ScenarioParser;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The checker sees mistakes in a link's recovery from loss, and in the receipts. */
@@ -39,26 +38,24 @@ class PlantedDataPathTest {
 
   /**
    * A change of view sends again all that was lost, so a split would hide this fault. So can the
-   * end of the stalled view, under some seeds, and then only that needless view shows it.
+   * end of the stalled view, under two seeds in five, and then only that needless view shows it. So
+   * seeds are played until one has missed a message, as one of sixteen all but surely does.
    */
   @Test
   void aLinkThatRepairsNoMessagesIsCaught() {
-    List<String> scenarios =
-        IntStream.rangeClosed(1, 3)
-            .mapToObj(seed -> CALM.replace("seed = 1", "seed = " + seed))
-            .toList();
-    assertThat(scenarios).allMatch(scenario -> run(scenario).passed());
+    long missed = 0;
+    for (int seed = 1; seed <= 3 || (missed == 0 && seed <= 16); seed++) {
+      String scenario = CALM.replace("seed = 1", "seed = " + seed);
+      assertThat(run(scenario).passed()).as("seed %d without the fault", seed).isTrue();
 
-    List<Report> reports =
-        scenarios.stream()
-            .map(scenario -> run(scenario, Fault.LOST_MESSAGES_COUNT_AS_ARRIVED))
-            .toList();
+      Report report = run(scenario, Fault.LOST_MESSAGES_COUNT_AS_ARRIVED);
 
-    assertThat(reports).allMatch(report -> report.messages().missed() + report.needlessViews() > 0);
-    assertThat(reports).noneMatch(Report::passed);
-    assertThat(reports).anyMatch(report -> report.messages().missed() > 0);
-    assertThat(reports)
-        .allMatch(report -> report.violations().get(Promise.NODE_FAILURE.key()) == 0);
+      assertThat(report.messages().missed() + report.needlessViews()).isPositive();
+      assertThat(report.passed()).isFalse();
+      assertThat(report.violations().get(Promise.NODE_FAILURE.key())).isZero();
+      missed += report.messages().missed();
+    }
+    assertThat(missed).as("missed messages").isPositive();
   }
 
   @Test

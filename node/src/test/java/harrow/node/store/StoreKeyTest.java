@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import harrow.crypto.CertificateAuthority;
+import harrow.crypto.EarlierAuthority;
 import harrow.crypto.Identity;
 import harrow.node.store.Camp.Node;
 import java.io.IOException;
@@ -141,12 +142,16 @@ class StoreKeyTest extends KeptCamp {
     assertThat(ana.values()).isEqualTo(Map.of("ford", "closed"));
   }
 
-  @Test
-  void anotherKeyIsRefusedUnlessItAbandonsTheStoreWhichThenStillOpens() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anotherKeyIsRefusedUnlessItAbandonsTheStoreWhichThenStillOpens(boolean ofItsOwnAuthority)
+      throws IOException {
     ana.put("ford", "closed");
     moveIntoState(ana);
     Identity other =
-        CertificateAuthority.create(camp.entropy).issue("ana", List.of("*"), camp.entropy);
+        ofItsOwnAuthority
+            ? EarlierAuthority.issue(camp.ca, "ana", List.of("*"), camp.entropy)
+            : CertificateAuthority.create(camp.entropy).issue("ana", List.of("*"), camp.entropy);
     StoreDirectory.admit(state, ana.identity, true, warnings::add);
 
     assertThatThrownBy(() -> StoreDirectory.admit(state, other, false, warnings::add))

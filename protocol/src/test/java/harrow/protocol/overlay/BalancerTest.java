@@ -8,6 +8,7 @@ import harrow.protocol.api.Counters;
 import harrow.protocol.api.Processors;
 import harrow.protocol.api.Result;
 import harrow.protocol.congestion.UplinkRate;
+import harrow.testing.OpenBug;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -53,14 +54,7 @@ class BalancerTest {
   @ParameterizedTest
   @CsvSource({"false", "true"})
   void aForwarderThatIsFullOrStarvedIsLeftByAllItsChildren(boolean starved) {
-    root.work(60, 25 * SECOND);
-    camp.chat(10 * SECOND);
-    Camp.Node parent =
-        camp.nodes.subList(1, 4).stream()
-            .filter(node -> !node.children().isEmpty())
-            .findFirst()
-            .orElseThrow();
-
+    Camp.Node parent = aForwarderOfABusyRoot();
     int views = root.views;
     if (starved) {
       parent.crawl(SECOND / 5);
@@ -71,6 +65,59 @@ class BalancerTest {
 
     assertThat(parent.children()).isEmpty();
     assertThat(root.views).isEqualTo(views);
+  }
+
+  @Test
+  @OpenBug(id = "B1631", failsWith = "its children after 5 s")
+  void aStarvedOneIsLeftWithinFiveSeconds() {
+    Camp.Node parent = aForwarderOfABusyRoot();
+
+    parent.crawl(SECOND / 5);
+    camp.chat(5 * SECOND);
+
+    assertThat(parent.children()).as("its children after 5 s").isEmpty();
+  }
+
+  private Camp.Node aForwarderOfABusyRoot() {
+    root.work(60, 25 * SECOND);
+    camp.chat(10 * SECOND);
+    return camp.nodes.subList(1, 4).stream()
+        .filter(node -> !node.children().isEmpty())
+        .findFirst()
+        .orElseThrow();
+  }
+
+  @Test
+  void nobodyMovesWhenAllAreOverloaded() {
+    camp.nodes.forEach(node -> node.overload(3 * SECOND));
+    camp.chat(3 * SECOND);
+
+    assertThat(root.children()).as("the root's children").hasSize(11);
+  }
+
+  @Test
+  void norForABurst() {
+    root.overload(SECOND);
+    camp.chat(3 * SECOND);
+
+    assertThat(root.children()).as("the root's children").hasSize(11);
+  }
+
+  @Test
+  void norForOneThatGoesWithAChangeOfView() {
+    camp.nodes.getLast().kill();
+    root.overload(2 * SECOND);
+    camp.chat(5 * SECOND);
+
+    assertThat(root.children()).as("the root's children").hasSize(10);
+  }
+
+  @Test
+  void norInAGroupThatIsQuiet() {
+    root.overload(3 * SECOND);
+    camp.network.run(3 * SECOND);
+
+    assertThat(root.children()).as("the root's children").hasSize(11);
   }
 
   /** Each child adds nine points to its parent's load, and one forwarder has other work too. */

@@ -211,6 +211,16 @@ class BatchClockTest {
   }
 
   @Test
+  void onAFullMachineEvenARootRests() {
+    workUs = 3 * MS;
+    children = 4;
+    deeper = 96;
+    machineIsBusy(1);
+    pollsIn(20 * SECOND, 0);
+    assertThat(pollsIn(SECOND, 0)).isBetween(20L, 25L);
+  }
+
+  @Test
   void aBusyLeafDoesNotBatchItselfIntoStarvation() {
     machineIsBusy(0.95);
     while (agenda.nowUs() < 20 * SECOND) {
