@@ -45,6 +45,13 @@ final class Sheet implements Timeline.Sink {
   /** A line up to its last sign that can call a function or a program. */
   private static final Pattern CALLS = Pattern.compile("(?<![^\r\n])[^\r\n]*[(|]");
 
+  /** Words that a spreadsheet converts: truth values, and numbers after what may be a month. */
+  private static final Pattern VALUE =
+      Pattern.compile(
+          "true|false|(jan|ene|gen|feb|fev|mar|maa|mrt|mrz|apr|abr|avr|ma[gijy]|mei|ju[iln]|giu|lug"
+              + "|aug|ago|aou|se[pt]|o[cktu]t|nov|de[csz]|dic)[a-z]*[-. ]*\\d[-. \\d]*",
+          Pattern.CASE_INSENSITIVE);
+
   private final Pattern beforeFormula;
   private final CsvGenerator csv;
   private final UnaryOperator<String> escape;
@@ -90,9 +97,12 @@ final class Sheet implements Timeline.Sink {
     return value.isMissingNode() ? "" : "'" + value.asText();
   }
 
-  /** A name or a reason needs the apostrophe only if it does not begin with a letter. */
+  /** A name or a reason needs the apostrophe only if it could be taken for something else. */
   private static String word(String value) {
-    return value.isEmpty() || Character.isLetter(value.charAt(0)) ? value : "'" + value;
+    return value.isEmpty()
+            || (Character.isLetter(value.charAt(0)) && !VALUE.matcher(value).matches())
+        ? value
+        : "'" + value;
   }
 
   private static String proved(JsonNode entry) {

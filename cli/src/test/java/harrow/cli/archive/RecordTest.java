@@ -191,6 +191,23 @@ class RecordTest {
   }
 
   @Test
+  void aDevicesNameIsNeitherADateNorATruthValue() throws IOException {
+    try (Recorder hq = start("hq")) {
+      OptionalLong none = OptionalLong.empty();
+      int seq = 0;
+      for (String name : List.of("mar-1", "SEPT2", "okt.3-27", "True", "medic-1", "maria")) {
+        Member from = Member.parse(name + "/1");
+        hq.on(new Event.Message("ops", "v", ++seq, from, true, new Payload.Text(""), none, none));
+      }
+    }
+
+    assertThat(sheet("hq"))
+        .filteredOn(row -> row.get("event").equals("message"))
+        .map(row -> row.get("from"))
+        .containsExactly("'mar-1", "'SEPT2", "'okt.3-27", "'True", "medic-1", "maria");
+  }
+
+  @Test
   void theFirstFormatIsReadAndALaterOneIsLeftAlone() throws IOException {
     String record =
         """
