@@ -180,6 +180,59 @@ class RosterTest {
     assertThat(run(APPLY).err()).contains("ditto mark");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "name, groups, note\nana, ops, \"big\nben, ops, screen 7\"",
+        "name; groups; site; note\nana; ops; hq; \"big\nben; ops; hq\ncho; ops; hq; 7\"",
+        "name,note,groups\nana,\"big,ops\nben,screen 7\",ops",
+        "note,name,groups\n\"big,ana,ops\nscreen 7\",ben,ops",
+        "note,groups,name\r\"big,ops,ana\rscreen 7\",\"ops,boats\",ben",
+        "name,groups,note,size\nana,ops,\"big\nben,ops,,7\"",
+        "name,groups,note\nana,\"ops boats,spare\nben,ops,screen 7\"",
+        "Fleet\nname,groups,\"note\nana,ops,screen 7\"\nben,ops"
+      })
+  void aStrayMarkAndALaterOneSwallowNoDeviceInAnyLayout(String text) throws IOException {
+    roster(text);
+
+    assertThat(refused(APPLY)).contains("roster.csv:2: a quotation mark takes in");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "name,groups,address\nana,ops,\"Depot 4\nLeeds, UK\"",
+        "name,groups,address\nana,ops,\"Depot 4,\nLeeds, Yorkshire,\nLS1\"",
+        "name,address,groups\nana,\"Depot 4\nLeeds, LS1\",ops",
+        "address,name,groups\n\"Depot 4, Leeds\nYorkshire, LS1\",ana,ops"
+      })
+  void anAddressOfSeveralLinesIsReadInAnyColumn(String text) throws IOException {
+    roster(text);
+
+    assertThat(run(APPLY).out()).startsWith("ana: new, for ops\n").contains("done: 1 new");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ana,ops\nben,ops\nTotal,2",
+        "ana,ops\nben,ops\nErgebnis,2",
+        "ana,1\nben,2\nTOTAL,7 devices\ncho,3"
+      })
+  void aRowOfTotalsIsNoDevice(String rows) throws IOException {
+    roster("name,groups\n" + rows);
+
+    assertThat(refused(APPLY)).contains("roster.csv:4: this looks like a row of totals");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ana,1\nben,1", "ana,ops\nben,112", "ana,ops\ntotal,ops"})
+  void aGroupMayStillBeANumber(String rows) throws IOException {
+    roster("name,groups\n" + rows);
+
+    assertThat(succeed(APPLY)).endsWith("2 new, 0 changed, 0 unchanged\n");
+  }
+
   @Test
   void whatIsNotUtf8CostsNothingInAColumnThatIsIgnored() throws IOException {
     String text =

@@ -36,13 +36,8 @@ final class RosterFile {
       Optional<List<String>> peers,
       Optional<List<String>> coordinators) {}
 
-  /**
-   * A row as it stands in the file.
-   *
-   * @param suspects its cells, unchanged and by column, in which quotation marks may have taken in
-   *     others
-   */
-  private record Cells(int line, List<String> texts, Map<Integer, String> suspects) {
+  /** A row, with its cells as they stand in the file and as they are read. */
+  private record Cells(int line, List<String> raw, List<String> texts) {
     List<String> folded() {
       return texts.stream().map(RosterFile::fold).toList();
     }
@@ -54,12 +49,16 @@ final class RosterFile {
 
   private static final List<String> COLUMNS =
       List.of("name", "groups", "join", "site", "peers", "coordinators");
-  private static final List<String> LISTS = List.of("groups", "join", "peers", "coordinators");
+  static final List<String> LISTS = List.of("groups", "join", "peers", "coordinators");
+  static final String LINE_BREAK = "\r\n?|\n";
   private static final String SEPARATORS = ",;\t";
   private static final Pattern SPACES = Pattern.compile("[\\h\\v]+");
 
   /** No name or address has a comma or a semicolon, so those can only be meant to part items. */
   private static final Pattern BETWEEN_ITEMS = Pattern.compile("[ ,;]+");
+
+  private static final Pattern NUMBER = Pattern.compile("\\d+");
+  private static final Pattern TOTAL = Pattern.compile("(?i)(sub|grand)?[-_.]?totals?|sum|count");
 
   private final Set<String> unknownColumns = new LinkedHashSet<>();
   private final List<Row> rows = new ArrayList<>();
@@ -69,10 +68,10 @@ final class RosterFile {
   /** Sheets that were pasted together each have their own. */
   private List<String> header = List.of();
 
-  private final String separator;
+  private final char separator;
 
   private RosterFile(char separator) {
-    this.separator = String.valueOf(separator);
+    this.separator = separator;
   }
 
   static RosterFile read(Path file) throws IOException {
@@ -85,6 +84,7 @@ final class RosterFile {
           RosterFile roster = new RosterFile(separator);
           roster.checkTitle(table.subList(0, at), table.get(at));
           table.subList(at, table.size()).forEach(roster::take);
+          roster.refuseTotals();
           unreadable.ifPresent(line ->
               roster.problems.put(line, "a quotation mark is out of place, or is never closed"));
           return roster;
@@ -119,20 +119,15 @@ final class RosterFile {
         new CsvFactory().enable(CsvParser.Feature.TRIM_SPACES).createParser(text)) {
       parser.setSchema(CsvSchema.emptySchema().withColumnSeparator(separator));
       while (parser.nextToken() == JsonToken.START_ARRAY) {
-        List<String> texts = new ArrayList<>();
-        int breaks = 0;
-        Map<Integer, String> suspects = new HashMap<>();
+        List<String> raw = new ArrayList<>();
         while (parser.nextToken() == JsonToken.VALUE_STRING) {
-          if (mayHaveTakenIn(parser.getText(), separator, texts.size())) {
-            suspects.put(texts.size(), parser.getText());
-          }
-          breaks += (int) parser.getText().chars().filter(c -> c == '\n').count();
-          texts.add(SPACES.matcher(parser.getText()).replaceAll(" ").strip());
+          raw.add(parser.getText());
         }
+        List<String> texts = raw.stream().map(RosterFile::tidy).toList();
         if (texts.stream().anyMatch(each -> !each.isEmpty())) {
-          table.add(new Cells(line, texts, suspects));
+          table.add(new Cells(line, raw, texts));
         }
-        line += 1 + breaks;
+        line += String.join(",", raw).split(LINE_BREAK, -1).length;
       }
       return Optional.empty();
     } catch (JsonProcessingException e) {
@@ -140,45 +135,8 @@ final class RosterFile {
     }
   }
 
-  /**
-   * Whether a cell in that column may be what lay between two quotation marks that were typed for
-   * their own sake, as for ditto or inches: it begins where a cell would end, or ends in a row's
-   * start.
-   */
-  private static boolean mayHaveTakenIn(String cell, char separator, int column) {
-    String lastLine = cell.substring(cell.lastIndexOf('\n') + 1);
-    return cell.matches("(?s) *(" + separator + "|\n.*" + separator + ").*")
-        || (cell.contains("\n")
-            && column > 1
-            && lastLine.matches("([^%s]*%1$s(?! )){%d}[^%1$s]*".formatted(separator, column)));
-  }
-
-  /**
-   * It has if a mark stood alone in its cell, or if one of its later lines can be a device's. In a
-   * list, though, a mark that touches an item can only be a quotation's, since no item has one.
-   */
-  private boolean hasTakenIn(int column, String suspect) {
-    boolean isQuotedList =
-        column < header.size()
-            && LISTS.contains(header.get(column))
-            && !suspect.matches("(?s) *\\R.*");
-    return suspect.matches("(?s) *%s.*|.*%1$s *".formatted(separator))
-        || (!isQuotedList && suspect.lines().skip(1).anyMatch(this::canBeRow));
-  }
-
-  private boolean canBeRow(String line) {
-    String[] cells = line.split(separator, -1);
-    int at = header.indexOf("name");
-    return cells.length > 1 && (at < 0 || at >= cells.length || isName(cells[at]));
-  }
-
-  private static boolean isName(String cell) {
-    try {
-      Names.checkNode(SPACES.matcher(cell).replaceAll(" ").strip());
-      return true;
-    } catch (IllegalArgumentException _) {
-      return false;
-    }
+  static String tidy(String cell) {
+    return SPACES.matcher(cell).replaceAll(" ").strip();
   }
 
   private void checkTitle(List<Cells> above, Cells heading) {
@@ -193,8 +151,8 @@ final class RosterFile {
 
   private void take(Cells cells) {
     try {
-      if (cells.suspects().entrySet().stream()
-          .anyMatch(it -> hasTakenIn(it.getKey(), it.getValue()))) {
+      if (new StrayQuotes(separator, cells.isHeader() ? cells.folded() : header)
+          .haveTakenIn(cells.raw())) {
         throw new IllegalArgumentException(
             "a quotation mark takes in the cells up to the next one: write out what a ditto mark stands for, or put the cell on one line");
       } else if (cells.isHeader()) {
@@ -204,6 +162,25 @@ final class RosterFile {
       }
     } catch (IllegalArgumentException | IOException e) {
       problems.put(cells.line(), String.valueOf(e.getMessage()));
+    }
+  }
+
+  /**
+   * A group may be a number. A row of totals is known by its name, or in any language by being the
+   * only row with a number, which counts the others.
+   */
+  private void refuseTotals() {
+    List<Row> numbered =
+        rows.stream().filter(row -> NUMBER.matcher(row.grants().getFirst()).matches()).toList();
+    for (Row row : numbered) {
+      boolean countsOthers =
+          numbered.size() == 1 && row.grants().getFirst().equals(Integer.toString(rows.size() - 1));
+      if (countsOthers || TOTAL.matcher(row.name()).matches()) {
+        rows.remove(row);
+        problems.put(
+            row.line(),
+            "this looks like a row of totals: delete it, or enrol such a device with `harrow ca issue`");
+      }
     }
   }
 
