@@ -12,7 +12,9 @@ import harrow.protocol.station.Station;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,8 +30,11 @@ public final class Relays {
     INTRODUCED
   }
 
-  /** A further one takes the place of one that is lost or was not given, or else is not used. */
-  private static final int MAX_RELAYS = 4;
+  /**
+   * Beyond so many, another is used only in the place of one that is lost, unless it was given. Any
+   * one of those may be the only relay that some peer can reach.
+   */
+  static final int ENOUGH = 4;
 
   /** A NAT may forget a mapping after 30 s, and a heal has 10 s to find one that has changed. */
   private static final long KEEPALIVE_US = 8 * SECOND;
@@ -71,7 +76,8 @@ public final class Relays {
     }
 
     boolean yieldsTo(Standing other) {
-      return !link.isDismissed && (!isUp() || (other == Standing.GIVEN && standing != other));
+      return !link.isDismissed
+          && (other == Standing.GIVEN ? standing != other || link.isRevoked() : !isUp());
     }
 
     /** Whether it has left two questions unanswered, while another relay has answered. */
@@ -129,13 +135,14 @@ public final class Relays {
         relays.get(number).standing = standing;
       }
     } else if (standing != Standing.INTRODUCED || (link.hasNoGrants() && areAllNamedLost())) {
-      if (relays.size() < MAX_RELAYS) {
+      Optional<Relay> displaced =
+          relays.stream()
+              .filter(relay -> relays.size() >= ENOUGH && relay.yieldsTo(standing))
+              .min(Comparator.comparing(Relay::isUp));
+      if (displaced.isPresent()) {
+        relays.set(relays.indexOf(displaced.get()), new Relay(link, standing));
+      } else if (relays.size() < ENOUGH || standing == Standing.GIVEN) {
         relays.add(new Relay(link, standing));
-      } else {
-        relays.stream()
-            .filter(relay -> relay.yieldsTo(standing))
-            .min(Comparator.comparing(Relay::isUp))
-            .ifPresent(other -> relays.set(relays.indexOf(other), new Relay(link, standing)));
       }
     }
   }
@@ -168,8 +175,13 @@ public final class Relays {
     return relays.stream().anyMatch(Relay::isUp);
   }
 
-  /** Whether {@link #adopt} would now take such a relay in the place of another. */
+  /**
+   * Whether {@link #adopt} would now take such a relay beside the others, or in the place of one.
+   */
   public boolean wantsSpare(Standing standing) {
+    if (standing == Standing.GIVEN) {
+      return !relays.isEmpty();
+    }
     return relays.stream().anyMatch(relay -> relay.yieldsTo(standing))
         && (standing != Standing.INTRODUCED || areAllNamedLost());
   }
@@ -248,15 +260,22 @@ public final class Relays {
         && (again || !station.isOnLocalNetwork(peer.contact().inner()));
   }
 
-  /** The way by which to dial a peer that has left so many dials unanswered, if there is any. */
-  @Nullable Address wayTo(Peer peer, int failures) {
-    for (int i = 0; i < relays.size(); i++) {
-      int number = (favourite + failures + i) % relays.size();
-      if (relays.get(number).isUp()) {
-        return Address.relayed(number, peer.device());
-      }
-    }
-    return null;
+  /** The ways by which to dial a peer that has left so many dials unanswered. */
+  List<Address> waysTo(Peer peer, int failures) {
+    return IntStream.range(0, relays.size())
+        .map(i -> (favourite + failures * sets() + i) % relays.size())
+        .filter(number -> relays.get(number).isUp())
+        .limit(sets())
+        .mapToObj(number -> Address.relayed(number, peer.device()))
+        .toList();
+  }
+
+  /**
+   * How many times {@link #ENOUGH} relays there are. A dial takes so many at once and a search is
+   * that much slower, so that no more dials are needed, and a search costs no more.
+   */
+  int sets() {
+    return Math.max(1, Math.ceilDiv(relays.size(), ENOUGH));
   }
 
   /** That address has led to a peer. */

@@ -20,8 +20,8 @@ import java.util.List;
  * Each end chooses for itself. A link that knows of no second address sends no challenge.
  */
 final class Route {
-  /** Overflow forgets the one that was named or heard from longest ago. */
-  private static final int MAX_CANDIDATES = 12;
+  /** Beside the relays. Overflow forgets the one that was named or heard from longest ago. */
+  private static final int MAX_CANDIDATES = 8;
 
   /** No address is challenged more often, unless it answers. */
   private static final long CHALLENGE_GAP_US = Promised.FADE_US / 5;
@@ -313,8 +313,9 @@ final class Route {
   }
 
   private void challenge(Candidate candidate, boolean mutual) {
-    if (station.nowUs() - candidate.challengedUs
-        >= Math.max(CHALLENGE_GAP_US, routes.challengeGapUs())) {
+    boolean isDetour = candidate.address.isRelayed() && !candidate.address.equals(address);
+    long gapUs = Math.max(CHALLENGE_GAP_US, routes.challengeGapUs());
+    if (station.nowUs() - candidate.challengedUs >= (isDetour ? routes.relays.sets() : 1) * gapUs) {
       send(candidate, mutual);
     }
   }
@@ -333,7 +334,7 @@ final class Route {
       found = candidates.get(i).address.equals(at) ? candidates.remove(i) : null;
     }
     candidates.add(found != null ? found : new Candidate(at, station.entropy));
-    if (candidates.size() > MAX_CANDIDATES) {
+    if (candidates.size() > MAX_CANDIDATES + routes.relays.sets() * Relays.ENOUGH) {
       candidates.remove(candidates.getFirst().address.equals(address) ? 1 : 0);
     }
     return candidates.getLast();

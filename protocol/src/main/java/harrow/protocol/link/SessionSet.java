@@ -117,9 +117,8 @@ final class SessionSet {
     dialsUnheard = afresh ? 1 : dialsUnheard + 1;
     dialledUs = nowUs;
     peer.forEachAddress(address -> dial(nowUs, address, briefly));
-    if (relays.shouldDial(peer, dialsUnheard > 1)
-        && relays.wayTo(peer, relayedDials++) instanceof Address relayed) {
-      dial(nowUs, relayed, briefly);
+    if (relays.shouldDial(peer, dialsUnheard > 1)) {
+      relays.waysTo(peer, relayedDials++).forEach(relayed -> dial(nowUs, relayed, briefly));
     }
   }
 

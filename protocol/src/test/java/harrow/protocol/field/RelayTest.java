@@ -257,8 +257,16 @@ class RelayTest {
   }
 
   @Test
-  void aFifthRelayTakesThePlaceOfFourThatAreLost() {
-    meet(5, true);
+  void aFifthRememberedRelayTakesThePlaceOfFourThatAreLost() {
+    while (relays.size() < 5) {
+      relay();
+    }
+    for (String name : List.of("ana", "ben")) {
+      Machine member = behindNat(name, true);
+      member.disk = Memory.EMPTY.withPeers(relays.stream().map(Machine::address).toList());
+      member.start().join(GROUP);
+    }
+    field.awaitView(HEAL_US, members);
     field.run(HEAL_US);
     Machine ana = members.getFirst();
     Links links = ana.internals().links();
