@@ -83,9 +83,8 @@ final class Proposer {
    * alive, so a view without it would cost it messages, and need another at once. Nobody else is
    * waited for first: the next call does that.
    */
-  boolean mustCallAgain(RollCall current, boolean calledAgain) {
+  boolean mustCallAgain(RollCall current) {
     return current.caller() == null
-        && !calledAgain
         && views.current() instanceof View view
         && current
             .declinedInVain()

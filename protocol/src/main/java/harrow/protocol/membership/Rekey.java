@@ -70,7 +70,7 @@ final class Rekey {
   /** V15: a call beyond these waits a moment, in which the next of a flood takes its place. */
   private final TokenBucket calls = new TokenBucket(32, CALLS_A_SECOND);
 
-  private boolean calledAgain;
+  private Retries retries = new Retries(0, 0);
 
   private boolean answeredSinceInstall;
   private long answeredUs;
@@ -219,7 +219,7 @@ final class Rekey {
     }
     latestFlush.lookForSpoilers();
     calledAs = station.contact();
-    calledAgain = false;
+    retries = new Retries(station.nowUs(), 0);
     taken.add(call.attempt());
 
     List<Channel> children =
@@ -349,11 +349,12 @@ final class Rekey {
       giveUp();
     } else if (phase instanceof Collecting(Attempt attempt)
         && current.isReadyToAnswer(
-            host.awaitsArrivals(!calledAgain) && !proposer.mustCallAgain(current, calledAgain))) {
-      if (proposer.mustCallAgain(current, calledAgain)
-          || (caller == null && !calledAgain && host.hasLatecomers())) {
+            host.awaitsArrivals(retries.allowOneForALatecomer()) && !mustCallAgain(current))) {
+      if (mustCallAgain(current)
+          || (caller == null && retries.allowOneForALatecomer() && host.hasLatecomers())) {
+        Retries made = retries.next();
         call(current.cause(), current.height());
-        calledAgain = true;
+        retries = made;
         return;
       }
       if (views.open() instanceof View view && proposer.changesNothing(current, view)) {
@@ -385,6 +386,11 @@ final class Rekey {
         answeredUs = station.nowUs();
       }
     }
+  }
+
+  private boolean mustCallAgain(RollCall current) {
+    return retries.allowOneForADecline(station.nowUs(), tree.spanUs())
+        && proposer.mustCallAgain(current);
   }
 
   /** V7: a further call waits for this, or calls in quick succession could starve every fetch. */

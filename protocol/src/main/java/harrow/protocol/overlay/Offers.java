@@ -392,12 +392,16 @@ public final class Offers {
         .toList();
   }
 
-  /** The best offer of a better root than this tree's, and of those, one that is known to work. */
-  @Nullable Offer betterTree() {
+  /**
+   * Of the offers that may be taken, the best of a better root than this tree's, and of those, one
+   * that is known to work.
+   */
+  @Nullable Offer betterTree(Predicate<Offer> mayBeTaken) {
     Offer best = null;
     for (Offer offer : byLink.values()) {
       if (offer.root() < tree.place().root()
           && offer.suits(tree.rank())
+          && mayBeTaken.test(offer)
           && (best == null || isAhead(offer, best))) {
         best = offer;
       }

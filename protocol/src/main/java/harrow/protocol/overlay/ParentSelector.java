@@ -132,7 +132,7 @@ public final class ParentSelector {
   public void poll(long view, boolean inRollCall, boolean unanswered) {
     offers.poll();
     Tree.Edge parent = tree.parent();
-    if (unanswered && offers.betterTree() instanceof Offer offer && isFromTheRest(offer)) {
+    if (unanswered && offerOfTheRest() instanceof Offer offer) {
       tree.attach(offer);
       moveToBackup(parent);
       return;
@@ -174,16 +174,20 @@ public final class ParentSelector {
 
   /** Whether a member that has been called will give the call up, unless it answers first. */
   public boolean isAboutToCross() {
-    return offers.betterTree() instanceof Offer offer && isFromTheRest(offer);
+    return offerOfTheRest() != null;
   }
 
   /** The rest of our view can be reached after all, so a roll call without it is better lost. */
+  private @Nullable Offer offerOfTheRest() {
+    Offer best = offers.betterTree(this::isFromTheRest);
+    return best != null && offers.isTwoWay(best) ? best : null;
+  }
+
   private boolean isFromTheRest(Offer offer) {
     boolean fromRootToRoot = tree.isRoot() && offer.place().sure() && offer.rank() == offer.root();
     return (offer.isFirmInvitation() || fromRootToRoot)
         && shape != null
-        && shape.lists(offer.link().name(), offer.link().run())
-        && offers.isTwoWay(offer);
+        && shape.lists(offer.link().name(), offer.link().run());
   }
 
   /** Whether a search has gone past the local network with no better member in it. */
@@ -336,8 +340,8 @@ public final class ParentSelector {
    * and moves only if the root cannot, or its child has. Its former parent must then follow it.
    */
   private boolean merge(Tree.@Nullable Edge parent) {
-    Offer offer = offers.betterTree();
-    if (offer == null || leadsAway(offer)) {
+    Offer offer = offers.betterTree(each -> !leadsAway(each));
+    if (offer == null) {
       return false;
     }
     long rootsTurnUs = Promised.FADE_US + 2 * tree.roundTripUs();

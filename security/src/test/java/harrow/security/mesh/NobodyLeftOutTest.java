@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harrow.protocol.api.Event;
 import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.RollCallFrame.Answer;
+import harrow.protocol.frame.RollCallFrame.Decline;
 import harrow.protocol.frame.TreeFrame.Attach;
 import harrow.protocol.frame.TreeFrame.Check;
 import harrow.protocol.frame.TreeFrame.Detach;
@@ -294,6 +295,59 @@ class NobodyLeftOutTest {
 
     mesh.awaitView(10 * SECOND, hosts);
     assertThat(next.all(Event.View.class)).hasSize(1);
+  }
+
+  /** B2801: it may take nothing from a stranger, whose offer is the best, until it has a view. */
+  @Test
+  void evenIfAStrangerOffersABetterRoot() {
+    Mesh mesh = new Mesh(1, 10 * MS);
+    List<Host> hosts = mesh.sites(3, 1, 10 * SECOND);
+    Host stranger = mesh.start(mesh.enrol("stranger", GROUP), "elsewhere");
+    mesh.runFor(10 * SECOND);
+    Host next = hosts.get(1);
+    Implant hand = new Implant(next);
+    hand.record(new ArrayList<>(), frame -> !(frame instanceof Answer));
+    next.forgetEvents();
+    mesh.split(hosts.subList(0, 1));
+    mesh.runFor(4 * SECOND);
+    hand.tamper((from, frame) ->
+        from.equals(stranger.name()) && !(frame instanceof Hello) ? List.of() : List.of(frame));
+
+    List<Frame> heard = new ArrayList<>();
+    new Implant(hosts.getFirst()).record(heard, _ -> true);
+
+    mesh.heal();
+    mesh.sever(hosts.getFirst(), hosts.getLast());
+    for (int step = 0; step < 100 && !heard.contains(new Attach(GROUP)); step++) {
+      hand.hear(stranger, new Hello(GROUP, new Place(List.of(0L), true), true));
+      mesh.runFor(100 * MS);
+    }
+
+    assertThat(heard).contains(new Attach(GROUP));
+    assertThat(next.all(Event.View.class)).allMatch(view -> view.members().size() == hosts.size());
+  }
+
+  /** B2802: it does so if it took both calls from parents that then left. */
+  @Test
+  void aMemberDeclinesTheSecondCallToo() {
+    Mesh mesh = new Mesh(1, 100 * MS);
+    List<Host> hosts = new ArrayList<>(mesh.sites(3, 1, 10 * SECOND));
+    hosts.forEach(Host::forgetEvents);
+    String orphan = hosts.getLast().name();
+    List<Answer> declined = new ArrayList<>();
+    new Implant(hosts.getFirst())
+        .tamper((from, frame) ->
+            from.equals(orphan)
+                    && frame instanceof Answer answer
+                    && declined.size() < 2
+                    && declined.add(answer)
+                ? List.of(new Decline(GROUP, answer.attempt()))
+                : List.of(frame));
+
+    hosts.remove(1).leave(GROUP);
+
+    assertInEveryView(mesh, hosts);
+    assertThat(declined).hasSize(2);
   }
 
   private static void assertNoShortView(int seed, long delayUs, BiPredicate<Integer, Integer> cut) {
