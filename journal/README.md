@@ -305,13 +305,13 @@ The reports of the large runs are in [results/](results).
 - [B2430](bugs/B2430-refusal-reorders-publications.md): a refusal reorders an MQTT client's publications
 - [B2435](bugs/B2435-retained-values-end-the-bridge.md): retained values end the bridge of a small machine
 - [B2472](bugs/B2472-two-slow-disks-side-by-side.md): two slow disks that are neighbours are not both gone around
-- [B2502](bugs/B2502-burst-at-one-root-stalls-calm-groups.md): one burst in many groups with one root stalls calm groups
+- [B2502](bugs/B2502-burst-at-one-root-stalls-calm-groups.md): one burst in many groups with one root stalled calm groups
 - [B2520](bugs/B2520-one-publisher-shuts-out-the-nodes-other-senders.md): one MQTT publisher on a thin link shuts out the node's other senders
 - [B2533](bugs/B2533-address-taken-for-a-ditto-mark.md): a roster was refused for an address of two lines
 - [B2534](bugs/B2534-later-deputy-signs-a-revoked-key.md): a deputy signed a revoked key under a new name
 - [B2551](bugs/B2551-replaced-value-leaks-through-a-member-that-catches-up.md): a replaced value reached a newcomer through a member that was catching up
 - [B2552](bugs/B2552-rejoin-takes-a-revoked-device-in.md): a node that left and joined again let a revoked device in
-- [B2553](bugs/B2553-urgent-is-refused-for-another-groups-flood.md): urgent sends are refused for another group's normal flood
+- [B2553](bugs/B2553-urgent-is-refused-for-another-groups-flood.md): urgent sends were refused for another group's normal flood
 - [B2560](bugs/B2560-leave-is-unconfirmed-long-after-a-fade.md): long after a harmless fade, a leave took 5 s and was not confirmed
 - [B2561](bugs/B2561-four-in-a-line-heal-late.md): four devices that heal in a line take more than 10 s
 - [B2562](bugs/B2562-caught-up-beside-a-damaged-store.md): beside a damaged store, a member was told that it had caught up while it lacked values
@@ -1070,6 +1070,12 @@ Their pages were written while they were open.
 - [B2830](bugs/B2830-probes-fill-a-slow-radio.md): probes of a silent peer filled a slow radio
 - [B2831](bugs/B2831-late-heal-after-a-power-cut.md): two devices meet late after all sites have lost power (open)
 - [B2832](bugs/B2832-overloaded-root-sheds-slowly.md): an overloaded root can keep five children for 10 s (open)
+- [B2800](bugs/B2800-a-head-that-pauses-is-put-out.md): a site's head was put out for a pause of 0.6 s
+- [B2801](bugs/B2801-a-strangers-offer-hides-the-rest.md): a stranger's offer hid the way to the rest of the view
+- [B2802](bugs/B2802-two-calls-from-leavers.md): a member that took two calls from leavers was left out
+- [B2803](bugs/B2803-a-burst-as-a-head-goes.md): a burst as a site's head went made its key late
+- [B2804](bugs/B2804-a-flood-in-many-groups-stalls-them.md): a flood in many groups ended calm views
+- [B2805](bugs/B2805-a-flood-in-many-groups-makes-keys-late.md): a flood in many groups makes keys late
 - [B2850](bugs/B2850-leave-without-its-second-copy.md): a leave from a named group was undone, although it should have had a second copy
 - [B2851](bugs/B2851-session-gives-up-a-message-that-is-fetched-late.md): a stored session lost kept messages that its node fetched after a restart
 - [B2852](bugs/B2852-anothers-disk-blinds-assign.md): one field device's damaged store hid every instruction

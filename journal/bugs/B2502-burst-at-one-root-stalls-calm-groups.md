@@ -1,12 +1,18 @@
-# B2502: one burst in many groups with one root stalls calm groups
+# B2502: one burst in many groups with one root stalled calm groups
 
-**This bug is open.** The model tester of the core found it.
+**Found by** the model tester of the core.
 
 **How it showed.** Sixteen nodes on a local network without a fault each sent one message of 60 kB to each of 100 groups. In three runs, 51 to 94 views ended, nearly all as stalled. Outcomes took 30 to 36 s, and some were `unknown`.
-B87 needs different roots, and here all groups had one.
 
-**Cause,** as read from the code. Once the root's ration of 24 MiB is spent, `View.receive` drops each `Submit` (`Flow.isShedding`), and tells nobody. The senders repeat after 10 s (`Pending.isStuck`), all at once, and are dropped again.
-The next repeat is 20 s later, and the view ends as stalled before it.
+**Cause.** Once its ration was spent, the root dropped what was submitted, and told nobody. The senders repeated after 10 s, all at once, and were dropped again.
 
-**Test.** `BurstAtOneRootTest.oneMessageFromEachMemberToEachGroupEndsNoView` is expected to fail. It scales the case down to 8 nodes, 16 groups and a ration of 1 MiB at the root. Outcomes come at once and after 10 s, and then views end.
-With the whole ration, or with the sends spread over 8 s, all are `stable` and no view ends.
+**Fix.** Whoever drops an entry owes its sender a request to repeat it (`Resubmissions`, O9). That holds for every queue on the way up. It asks once it has room, for a quarter of the group's share at a time, and asks the next when those have answered. The cost is a new frame, `Resubmit`.
+
+| real nodes on the JVM, all on four cores; one run each | views that ended | why |
+| --- | --- | --- |
+| the request alone | 77, 64 | Some requests were never sent: the link was flooded, or the sender had just moved. |
+| it is a note that gathers until it leaves, and goes to all children if none speaks for the sender | 4, 2 | What waited at a forwarder overdrew its ration, so it ended a view for what came down. |
+| shedding begins when half of the ration is spent | 0, 1 | The same, more rarely. |
+| a view is ended only if what cannot be shed takes half of the ration by itself | RESULT | |
+
+**Tests.** `BurstAtOneRootTest` and `RationTest`. No test covers the second row.

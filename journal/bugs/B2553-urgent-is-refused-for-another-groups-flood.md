@@ -1,9 +1,12 @@
-# B2553: urgent sends are refused for another group's normal flood
+# B2553: urgent sends were refused for another group's normal flood
 
-**Open.** Found by a model tester of the fixes.
+**Found by** a model tester of the fixes.
 
-**How it shows.** On 1 Mbit/s, a node sends 75 kB/s of `urgent` to one group and floods another at `normal`. About a third of the urgent sends are refused, steadily, though a higher priority is promised to go first in any group. A few small ones each second are never refused.
+**How it showed.** On 1 Mbit/s, a node sent 75 kB/s of `urgent` to one group and flooded another at `normal`. About a third of the urgent sends were refused, though a higher priority is promised to go first in any group.
 
-**Cause (read).** Between groups only `bulk` yields (`Link.claimRoom`). Urgent and normal groups take turns (O14), so the urgent one gets half of the link at most.
+**Cause.** A claim on a link had no priority, and only `bulk` yielded to it. Urgent and normal groups took turns.
 
-**Test.** `UrgentShareTest.norForOneInAnother` is expected to fail. The test before it, with the flood in the same group, passes.
+**Fix.** A claim has its priority (`link.Claims`). While an urgent message waits for its number because a link is full, other groups add no normal ones, beyond their least share (O14). One that is already numbered makes no such claim, or a trickle of urgent messages would put its group's flood ahead of all others.
+*Cost:* a hostile member can now take all but a sixteenth of a link from other groups, where it could take half ([B52](B52-copied-key.md)). Groups whose roots are different nodes of one site still share its uplink equally.
+
+**Test.** `UrgentShareTest.norForOneInAnother`.

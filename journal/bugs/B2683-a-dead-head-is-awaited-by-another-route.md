@@ -9,4 +9,4 @@
 **Fix.** A site's new head raises an alarm when it gives up a better member of its site. A parent whose suspect child is named in an alarm waits for no longer route (L7). It still needs its own evidence of more than a fade, so a false alarm puts nobody out.
 The cost is that a head which pauses for 0.6 to 0.85 s is now put out, as any other member of its site would be.
 
-**Tests.** `PromptSplitTest.aHeadThatItsOwnSiteHasGivenUpIsNotAwaitedByAnotherRoute` and `butItsPauseForAFadeEndsNothing`.
+**Undone** for that cost: see [B2800](B2800-a-head-that-pauses-is-put-out.md).

@@ -14,6 +14,7 @@ import java.util.function.Supplier;
 /** Frames that carry a view's messages, heard only from that view's members (O1 to O6). */
 public sealed interface StreamFrame extends Frame
     permits StreamFrame.Submit,
+        StreamFrame.Resubmit,
         StreamFrame.Ordered,
         StreamFrame.Shared,
         StreamFrame.Unreachable,
@@ -23,8 +24,8 @@ public sealed interface StreamFrame extends Frame
         new Kind(0, Submit.class, in -> new Submit(in.id(), Entry.readAll(in))),
         new Kind(1, Ordered.class, Ordered::read),
         new Kind(3, Shared.class, Shared::read),
-        new Kind(
-            4, Unreachable.class, in -> new Unreachable(in.id(), in.bits(Roster.MAX_MEMBERS))));
+        new Kind(4, Unreachable.class, in -> new Unreachable(in.id(), in.bits(Roster.MAX_MEMBERS))),
+        new Kind(5, Resubmit.class, in -> new Resubmit(in.id(), in.bits(Roster.MAX_MEMBERS))));
   }
 
   long view();
@@ -50,6 +51,14 @@ public sealed interface StreamFrame extends Frame
     @Override
     public void write(Writer out) {
       out.id(view).list(entries, Entry::write);
+    }
+  }
+
+  /** Down to the senders at those places: what you submitted was dropped, and now has room (O9). */
+  record Resubmit(long view, BitSet places) implements StreamFrame {
+    @Override
+    public void write(Writer out) {
+      out.id(view).bits(places);
     }
   }
 

@@ -60,12 +60,6 @@ public interface Channel {
   /** Whether it has been given up, and has not answered since. */
   boolean isDown();
 
-  /** A link stays down until it is next used, so an older verdict says nothing of this fault. */
-  boolean wasJustGivenUp();
-
-  /** L7: another node has given the peer up. That alone is no verdict here. */
-  void onReportedDown();
-
   /** O16: whether messages are taking seconds to cross it. It must be asked regularly. */
   boolean isBehind();
 

@@ -4,6 +4,7 @@ import static harrow.protocol.station.Agenda.LONG_AGO;
 
 import harrow.crypto.Credential;
 import harrow.protocol.api.Address;
+import harrow.protocol.api.Priority;
 import harrow.protocol.api.Protocol;
 import harrow.protocol.api.Status;
 import harrow.protocol.session.Debt;
@@ -184,14 +185,14 @@ public final class Link implements Channel {
     background.onSent(kind, bytes);
   }
 
-  /** O14: something that ranks above bulk waits, for this link or for the uplink, if it is full. */
-  public void claimRoom() {
-    flow.claimRoom(links.actingFor);
+  /** O14: messages of that priority, which is above bulk, are waiting for room on it. */
+  public void claimRoom(Priority priority) {
+    flow.claimRoom(priority, links.actingFor);
   }
 
-  /** Whether the bulk of every group must leave the room that there is to such a claim. */
-  public boolean isClaimed() {
-    return flow.isClaimed();
+  /** Whether no more of that priority should be added, for the sake of a higher one that waits. */
+  public boolean isClaimedOver(Priority priority) {
+    return flow.isClaimedOver(priority, links.actingFor);
   }
 
   @Override
@@ -257,12 +258,6 @@ public final class Link implements Channel {
     if (watch.expect()) {
       links.activate(this);
     }
-  }
-
-  @Override
-  public void onReportedDown() {
-    watch.onReportedDown();
-    links.activate(this);
   }
 
   /** Sends one probe, or one dial, when the budget allows. The listener hears if it is answered. */
@@ -374,7 +369,7 @@ public final class Link implements Channel {
     return reachability.isDown();
   }
 
-  @Override
+  /** A link stays down until it is next used, so an older verdict says nothing of this fault. */
   public boolean wasJustGivenUp() {
     return isDown() && agenda.nowUs() - poller.verdictUs < Promised.SPLIT_US;
   }

@@ -69,8 +69,7 @@ final class Uplink {
   private boolean cutOff;
   private boolean blackout;
 
-  /** When something that ranks above bulk last waited for the budget (O14). */
-  long claimedUs = Agenda.LONG_AGO;
+  final Claims claims = new Claims();
 
   /** When a long path last turned short (D5). */
   long shortenedUs = Agenda.LONG_AGO;

@@ -68,9 +68,6 @@ final class Watch {
   private long resumedUs = LONG_AGO;
   private boolean on;
 
-  /** Whether another node has given the peer up in its present silence. */
-  private boolean isReportedDown;
-
   Watch(Agenda agenda, Path path, Uplink uplink, NetworkHealth nearHealth) {
     this.agenda = agenda;
     this.path = path;
@@ -136,7 +133,6 @@ final class Watch {
       uplink.onHeardNearby(cameUs);
     }
     heardUs = on ? cameUs : LONG_AGO;
-    isReportedDown = false;
     if (header.beatUs() != Header.NONE && skipped >= 0) {
       peerBeatUs = header.beatUs();
     }
@@ -156,11 +152,6 @@ final class Watch {
       health().onOutage(agenda.nowUs(), outageUs);
     }
     return on && outageUs > CYCLES_ALLOWED * agenda.level().max(path.peerLevel()).cycleUs();
-  }
-
-  /** Another node has given the peer up, so its silence is not that of a change in our route. */
-  void onReportedDown() {
-    isReportedDown = isSuspect();
   }
 
   /** The peer has restarted. */
@@ -248,9 +239,11 @@ final class Watch {
       askUs = Math.min(askUs, Math.max(AWAITED_US, timeoutUs + (inFlight ? 1 : 3) * ackDelayUs));
     }
     boolean bothBeatOften = on && path.isFar() && beatsOften() && isOften(heartbeat.promisedUs());
+    // Only a queue makes a round trip longer than is promised, and more probes would add to it.
     long silentGapUs =
-        bothBeatOften ? Math.max(SILENT_GAP_US, Math.max(spacingUs, ackDelayUs)) : NEVER;
-    boolean mayBeRerouted = !uplinkFailed && !isReportedDown;
+        bothBeatOften && estimator.longRttUs() <= Promised.LONGEST_RTT_US
+            ? Math.max(SILENT_GAP_US, Math.max(spacingUs, ackDelayUs))
+            : NEVER;
     return new FailureDetector.Terms(
         timeoutUs,
         patienceFor(estimator.smoothedRttUs()) / 2,
@@ -262,8 +255,8 @@ final class Watch {
         Math.max(askUs, inFlight ? ackDelayUs : 3 * ackDelayUs),
         jitterUs + TICK_US + restUs,
         health().beats(),
-        mayBeRerouted ? leastSilenceUs(silentGapUs) : 0,
-        mayBeRerouted ? detourUs(longRttUs, spacingUs) : 0);
+        uplinkFailed ? 0 : leastSilenceUs(silentGapUs),
+        uplinkFailed ? 0 : detourUs(longRttUs, spacingUs));
   }
 
   /** A fade may end on the longest route. Where packets are frequent, the next shows that first. */

@@ -63,25 +63,7 @@ final class Losses {
       }
     } else {
       cut(link);
-      if (view != null && hasSucceeded(link, view)) {
-        BitSet lost = new BitSet();
-        lost.set(view.placeOf(link));
-        raise(new Alarm(group, view.id(), lost));
-      }
     }
-  }
-
-  /**
-   * Whether this member heads its site in that one's stead. It moved before its verdict, which is
-   * quicker than any far node's (L7), and so is still news to its parent.
-   */
-  private boolean hasSucceeded(Link link, View view) {
-    return link.wasJustGivenUp()
-        && !link.isFar()
-        && view.lists(link)
-        && view.placeOf(link) < view.me()
-        && tree.parentLink() instanceof Link parent
-        && parent.isFar();
   }
 
   /** That peer says that it is not in the group. */
@@ -96,11 +78,6 @@ final class Losses {
   void onAlarm(Link from, Alarm alarm) {
     if (traffic.viewFor(from, alarm.view()) instanceof View view) {
       view.holdSends();
-      for (Tree.Child child : tree.children()) {
-        if (view.lists(child.link) && alarm.lost().get(view.placeOf(child.link))) {
-          child.link.onReportedDown();
-        }
-      }
       raise(alarm);
     }
   }

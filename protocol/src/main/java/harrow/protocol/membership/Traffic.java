@@ -171,7 +171,7 @@ final class Traffic {
     if (view != null) {
       view.shed(station.backlogs.isOverdrawnBy(view.weight()));
       // A sequencer's log grows only by what it has taken in already.
-      if (!view.isSequencer() && station.backlogs.exceedsShare(view.orderedWeight())) {
+      if (station.backlogs.isOverdrawnFirmlyBy(view.orderedWeight()) && !view.isSequencer()) {
         satedView = view.id();
       }
     }

@@ -20,17 +20,21 @@ final class Backlog {
 
   private int weight;
 
-  /** Overflow drops the sender's newest, which is of no use without those before it. */
-  void add(Entry entry, int maxWeight) {
+  /**
+   * Overflow drops the sender's newest, which is of no use without those before it. Returns false
+   * if it is full.
+   */
+  boolean add(Entry entry, int maxWeight) {
     if (weight >= maxWeight) {
       displaceNewest(entry, maxWeight);
-      return;
+      return false;
     }
     TreeMap<Long, Entry> queue = byLane.computeIfAbsent(entry.lane(), _ -> new TreeMap<>());
     if (queue.putIfAbsent(entry.counter(), entry) == null) {
       turns.add(queue);
       weight += entry.weight();
     }
+    return true;
   }
 
   private void displaceNewest(Entry entry, int maxWeight) {

@@ -7,8 +7,10 @@ import harrow.protocol.frame.TreeFrame.Pace;
 import harrow.protocol.link.Link;
 import harrow.protocol.roster.Roster;
 import harrow.protocol.stability.Stability;
+import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Promised;
 import harrow.protocol.station.Station;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +34,7 @@ final class Flow {
   private final Courier courier;
   private final Backpressure backpressure;
   private final Upward upward;
+  private final Resubmissions resubmissions;
   private final Standstill standstill = new Standstill();
 
   /** Null at all members but one, and there too once it has answered a call. */
@@ -63,6 +66,7 @@ final class Flow {
     courier = new Courier(station.agenda, context.links(), view, roster, parts.me());
     numbering = numbers ? new Sequencer(station.agenda, log, roster.size()) : null;
     upward = new Upward(station.agenda);
+    resubmissions = new Resubmissions(station.agenda, roster.size());
     admission = context.admission();
     limit = admission.limit;
     shortfall = admission.shortfall;
@@ -96,31 +100,61 @@ final class Flow {
   void submit(Entry entry) {
     submitted = true;
     if (numbering != null) {
-      numbering.submit(entry);
+      resubmissions.onSubmitted(entry, numbering.submit(entry));
       if (entry.priority() == Priority.URGENT && !entry.isMarker()) {
         limit.onUrgent();
       }
     } else if (!isSequencer) {
-      upward.add(entry);
+      resubmissions.onSubmitted(entry, upward.add(entry));
     }
   }
 
   /** The same for those that a child has passed up. */
   void submit(Link from, List<Entry> entries) {
-    spreader.onSubmitted(from, Entry.weightOf(entries));
-    entries.forEach(this::submit);
-  }
-
-  /** O9: while memory is short, it takes no more for numbering. Their senders repeat them (O2). */
-  void shed(boolean on) {
-    shedding = on;
-    if (on && numbering != null) {
-      numbering.dropEarly();
+    if (shedding) {
+      entries.forEach(entry -> resubmissions.onSubmitted(entry, false));
+    } else {
+      spreader.onSubmitted(from, Entry.weightOf(entries));
+      entries.forEach(this::submit);
     }
   }
 
-  boolean isShedding() {
-    return shedding;
+  /** O9: whether entries have been dropped here, and their senders have yet to be told. */
+  boolean hasDropped() {
+    return resubmissions.areOwed();
+  }
+
+  /** Those of them to ask for their entries now. */
+  BitSet sendersToAsk(long spanUs) {
+    long room = Math.min(station.backlogs.smallShare(), Sequencer.MAX_WAITING_WEIGHT - weight());
+    // Memory comes free by other groups' doing, which gives this one no turn.
+    station.agenda.wakeAt(station.nowUs() + Agenda.TICK_US);
+    return resubmissions.next(shedding ? 0 : room, spanUs);
+  }
+
+  /** Passes that request on. A sender that has just moved may be below any child. */
+  void askAgain(BitSet senders) {
+    BitSet astray = (BitSet) senders.clone();
+    astray.andNot(followers.covered());
+    for (Follower follower : followers.all()) {
+      BitSet theirs = followers.coveredBy(follower.link);
+      theirs.and(senders);
+      theirs.or(astray);
+      if (!theirs.isEmpty()) {
+        follower.askAgain(view, theirs);
+      }
+    }
+  }
+
+  /**
+   * O9: while memory is short, it takes no more for numbering. That begins before the ration is
+   * overdrawn, since what comes down cannot be shed, and ends its view if it does not fit.
+   */
+  void shed(boolean isOverdrawn) {
+    shedding = isOverdrawn || weight() > station.backlogs.lendable();
+    if (shedding && numbering != null) {
+      numbering.dropEarly();
+    }
   }
 
   boolean hasUpward() {
@@ -147,9 +181,10 @@ final class Flow {
     // O9: what is numbered cannot be shed, and a member that has no room for it ends the view.
     long appetite =
         Math.min(spreader.appetite(limit.keepsUp()), station.backlogs.lendable() - log.weight());
+    boolean linksAreFull = appetite <= 0;
     window.measure(spanUs);
     appetite = Math.min(appetite, window.room());
-    boolean yields = !numbering.hasMoreThanBulk() && (backpressure.isClaimed() || mayDelayAKey());
+    boolean yields = mustYield(numbering.priorities.highest());
     boolean drawsOnShare = yields && isOwedAShare(numbering);
     if (yields) {
       // Any appetite is enough for one entry.
@@ -170,10 +205,13 @@ final class Flow {
       if (station.nowUs() - emptiedUs > Promised.FADE_US + 2 * spanUs) {
         limit.onStandingQueue();
       }
-      if (yields) {
+      if (yields || linksAreFull) {
         standstill.onSlowed(station.nowUs());
-      } else if (numbering.hasMoreThanBulk()) {
-        backpressure.claimRoom();
+      }
+      if (!yields
+          && numbering.priorities.highest() instanceof Priority left
+          && left != Priority.BULK) {
+        backpressure.claimRoom(left);
       }
     }
     if (log.carried() > before) {
@@ -196,11 +234,18 @@ final class Flow {
     return shortfall.limit(sequencer.waitingWeight());
   }
 
+  /** O14: whether the highest priority that waits here, if any does, must let others go first. */
+  private boolean mustYield(@Nullable Priority highest) {
+    return highest == null || highest == Priority.BULK
+        ? backpressure.isClaimedOver(Priority.BULK) || mayDelayAKey()
+        : backpressure.isClaimedOver(highest);
+  }
+
   private boolean isOwedAShare(Sequencer sequencer) {
-    return sequencer.priorities.highest() != null
+    return sequencer.priorities.highest() instanceof Priority highest
         && sequencer.priorities.isKeptOut()
         && !mayDelayAKey()
-        && backpressure.hasShare();
+        && backpressure.hasShare(highest);
   }
 
   private boolean mayDelayAKey() {
@@ -255,7 +300,11 @@ final class Flow {
     boolean behind =
         (submitted || log.end() > 0)
             && (edges.stream().anyMatch(Link::isBehind) || courier.isBehind());
-    if (shedding || behind || (arriving && hasUnnumbered()) || stability.isLearningKeys()) {
+    if (shedding
+        || hasDropped()
+        || behind
+        || (arriving && hasUnnumbered())
+        || stability.isLearningKeys()) {
       standstill.onSlowed(station.nowUs());
     }
     return standstill.pace(station.nowUs(), waitingSinceUs);

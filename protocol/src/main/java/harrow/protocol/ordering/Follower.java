@@ -1,7 +1,10 @@
 package harrow.protocol.ordering;
 
 import static harrow.protocol.station.Agenda.LONG_AGO;
+import static java.util.Objects.requireNonNullElseGet;
 
+import harrow.protocol.frame.StreamFrame;
+import harrow.protocol.frame.StreamFrame.Resubmit;
 import harrow.protocol.link.Link;
 import harrow.protocol.stability.Branch;
 import java.util.ArrayDeque;
@@ -57,6 +60,9 @@ final class Follower {
   long busyUntilUs = LONG_AGO;
   BitSet unreachable = new BitSet();
 
+  /** The senders below it who are to repeat their entries, until the request leaves (O9). */
+  private @Nullable BitSet toAsk;
+
   Follower(Link link, int place, Branch branch, long sent) {
     this.branch = branch;
     this.link = link;
@@ -67,6 +73,21 @@ final class Follower {
   /** How many entries its subtree has delivered, whether or not all their sums have come. */
   long acknowledged() {
     return Math.max(claimed, branch.acknowledged());
+  }
+
+  /** Requests gather in one frame, so none is lost and none piles up on a link that is full. */
+  void askAgain(long view, BitSet senders) {
+    toAsk = toAsk == null ? new BitSet() : toAsk;
+    toAsk.or(senders);
+    StreamFrame.post(
+        link,
+        view,
+        Resubmit.class,
+        () -> {
+          BitSet places = requireNonNullElseGet(toAsk, BitSet::new);
+          toAsk = null;
+          return new Resubmit(view, places);
+        });
   }
 
   void addErrand(Errand errand) {

@@ -91,10 +91,11 @@ final class Sequencer {
     return entry.priority() == Priority.URGENT ? URGENT_WEIGHT : 0;
   }
 
-  void submit(Entry entry) {
+  /** Returns false if it is wanted, and there is no room for it. */
+  boolean submit(Entry entry) {
     int lane = entry.lane();
     if (lane >= lastInLine.length || entry.counter() <= lastInLine[lane]) {
-      return;
+      return true;
     }
     // Those that came early must leave room for the one that they wait for.
     boolean next = entry.counter() == lastInLine[lane] + 1;
@@ -112,20 +113,11 @@ final class Sequencer {
         noteNext(lane);
       }
     }
+    return fits;
   }
 
   boolean hasUrgent() {
     return weights.getOrDefault(Priority.URGENT, 0) > 0;
-  }
-
-  /** Whether a message that ranks above bulk is ready to be numbered. */
-  boolean hasMoreThanBulk() {
-    for (Map.Entry<Priority, ArrayDeque<Integer>> each : turns.entrySet()) {
-      if (each.getKey() != Priority.BULK && !each.getValue().isEmpty()) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /**

@@ -26,12 +26,14 @@ final class Upward {
             agenda, priority -> queues.get(priority) instanceof Backlog queue ? queue.weight() : 0);
   }
 
-  /** Overflow is dropped. A burst by many senders can cause it. */
-  void add(Entry entry) {
+  /** Returns false if it overflows, which a burst by many senders can cause. */
+  boolean add(Entry entry) {
     Backlog queue = queues.computeIfAbsent(entry.priority(), _ -> new Backlog());
     int others = weight - queue.weight();
-    queue.add(entry, Math.max(Sequencer.MAX_WAITING_WEIGHT - others, Sequencer.reserve(entry)));
+    boolean fits =
+        queue.add(entry, Math.max(Sequencer.MAX_WAITING_WEIGHT - others, Sequencer.reserve(entry)));
     weight = others + queue.weight();
+    return fits;
   }
 
   int weight() {
@@ -51,7 +53,7 @@ final class Upward {
         priorities.onRoom();
       } else if (!(priorities.isKeptOut() && parent.hasRoomFor(Background.SENDS))) {
         if (highest != Priority.BULK) {
-          parent.claimRoom();
+          parent.claimRoom(highest);
         }
         break;
       }
@@ -88,8 +90,7 @@ final class Upward {
   private static boolean hasRoom(Link link, Priority priority, boolean hurried) {
     return switch (priority) {
       case URGENT -> link.hasRoomForUrgent(hurried);
-      case NORMAL -> link.room(hurried) > 0;
-      case BULK -> link.room(hurried) > 0 && !link.isClaimed();
+      case NORMAL, BULK -> link.room(hurried) > 0 && !link.isClaimedOver(priority);
     };
   }
 

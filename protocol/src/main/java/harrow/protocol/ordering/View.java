@@ -211,13 +211,25 @@ public final class View {
         }
         stability.receive(from, placeOf(from), receipt, fromParent);
       }
-      case StreamFrame.Submit _ when flow.isShedding() -> {}
+      case StreamFrame.Resubmit request -> {
+        if (fromParent) {
+          askAgain(request.places());
+        }
+      }
       case StreamFrame.Submit submit -> {
         dating.onArrival();
         flow.submit(from, submit.entries());
       }
     }
     needsPoll |= matters || changes != stability.subtree().changes();
+  }
+
+  /** O9: what those senders have submitted was dropped, here or above. */
+  private void askAgain(BitSet senders) {
+    if (senders.get(me)) {
+      resubmit();
+    }
+    flow.askAgain(senders);
   }
 
   private void take(StreamFrame.Ordered run, boolean fromParent) {
@@ -248,9 +260,9 @@ public final class View {
     dating.onArrival();
   }
 
-  /** O9: while memory is short, it takes no more for numbering. Their senders repeat them (O2). */
-  public void shed(boolean on) {
-    flow.shed(on);
+  /** O9: while memory is short, it takes no more for numbering. */
+  public void shed(boolean isOverdrawn) {
+    flow.shed(isOverdrawn);
   }
 
   /** O9: keeps nothing of a frame that its sender takes for delivered. An errand keeps nothing. */
@@ -349,6 +361,9 @@ public final class View {
    */
   public void poll(@Nullable Link parent, long roundTripUs) {
     admission.setRoundTrip(roundTripUs);
+    if (flow.hasDropped()) {
+      askAgain(flow.sendersToAsk(roundTripUs));
+    }
     origination.poll(
         ending != Ending.NOW && stage == Stage.DELIVERING,
         owesEarlier || attendance.seeksProof(),

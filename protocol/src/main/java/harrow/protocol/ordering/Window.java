@@ -29,6 +29,7 @@ final class Window {
   private final Backpressure backpressure;
   private final Limit limit;
   private final RateSampler sampler;
+  private final Momentum momentum;
   private final SigningBudget.Meter traffic;
   private final long bornUs;
   private long roundTripUs;
@@ -52,6 +53,7 @@ final class Window {
     this.backpressure = backpressure;
     limit = context.admission().limit;
     sampler = new RateSampler(log, limit);
+    momentum = new Momentum(station.nowUs());
     traffic = context.traffic();
     bornUs = station.nowUs();
   }
@@ -65,6 +67,7 @@ final class Window {
     if (numbers) {
       limit.setPath(path());
       limit.onNewView();
+      momentum.follow(old.momentum);
       // A member that has only now become the sequencer has measured nothing but this.
       limit.onCarried(carried);
       if (hasNewSites) {
@@ -83,7 +86,11 @@ final class Window {
     if (!startsSlowly() || stability.subtree().signerCount() == roster.size()) {
       log.onAcknowledged(followers.acknowledgedByAll());
     }
-    limit.setPath(path(), sampler.oldestUs(station.nowUs()));
+    Limit.Path path = path();
+    limit.setPath(path, sampler.oldestUs(station.nowUs()));
+    if (!outrunsAMember()) {
+      momentum.onFed(station.nowUs(), log.carried(), path.rate() / backpressure.groupCount());
+    }
     sampler.poll(station.nowUs());
     wasBacklogged = isUnfed() ? wasBacklogged : limit.hasStandingQueue();
     fedWeight = leavesAMemberBehind() ? fedWeight : log.carried();
@@ -96,6 +103,9 @@ final class Window {
       // Each group with a backlog would take all that it may, and they share that member's way.
       long allowance = FIRST_WEIGHT / (wasBacklogged ? backpressure.groupCount() : 1);
       room = Math.min(room, fedWeight + allowance - log.carried());
+    }
+    if (limit.isAmple() && outrunsAMember()) {
+      room = Math.min(room, momentum.mostCarried(station.nowUs()) - log.carried());
     }
     if (leavesAMemberBehind() || awaitsKeys()) {
       room = Math.min(room, limit.weightBesideKeys() - log.carried() + log.acknowledgedWeight());
@@ -124,10 +134,15 @@ final class Window {
 
   /**
    * No link holds the numbering back for a member that is out of the tree, yet it must fetch it
-   * all. On an ample path that was keeping up it soon will, so the others go on.
+   * all. On an ample path that was keeping up it soon will, so the others go on at their pace.
    */
   private boolean leavesAMemberBehind() {
     return isUnfed() && (wasBacklogged || !limit.isAmple());
+  }
+
+  /** The same holds for a child that seems to be cut off. */
+  private boolean outrunsAMember() {
+    return isUnfed() || followers.anyLink(link -> link.isFar() && link.isSuspect());
   }
 
   private boolean awaitsKeys() {

@@ -9,6 +9,8 @@ public final class Ration {
   private final long bytes;
   private long counted;
   private long spent;
+  private long countedFirm;
+  private long firm;
   private int groups = 1;
   private long share = Long.MAX_VALUE;
 
@@ -23,11 +25,25 @@ public final class Ration {
   }
 
   /**
+   * Notes the part of a group's use that cannot be shed, and returns whether that must grow no
+   * more. It is not blamed for a ration that is mostly spent on what can.
+   */
+  public boolean isOverdrawnFirmlyBy(long used) {
+    countedFirm += used;
+    return exceedsShare(used) && firm > bytes / 2;
+  }
+
+  /**
    * What a group may leave unstable once half is spent. Its members have the same ration, and hold
    * as much again until they hear what is stable, and the beginnings of long messages.
    */
   public long lendable() {
-    return isTight() ? bytes / groups / 4 : Long.MAX_VALUE;
+    return isTight() ? smallShare() : Long.MAX_VALUE;
+  }
+
+  /** What every group may take at once, and together use only a quarter of it. */
+  public long smallShare() {
+    return bytes / groups / 4;
   }
 
   public boolean isTight() {
@@ -44,7 +60,7 @@ public final class Ration {
    * only something that is small as a whole may grow.
    */
   public boolean grants(long more, long whole) {
-    boolean granted = more == 0 || spent + more <= bytes * 3 / 2 || whole <= bytes / groups / 4;
+    boolean granted = more == 0 || spent + more <= bytes * 3 / 2 || whole <= smallShare();
     spent += granted ? more : 0;
     return granted;
   }
@@ -54,6 +70,7 @@ public final class Ration {
     this.groups = Math.max(1, groups);
     share = counted > bytes ? bytes / this.groups : Long.MAX_VALUE;
     spent = counted;
-    counted = 0;
+    firm = countedFirm;
+    counted = countedFirm = 0;
   }
 }

@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Test;
 
 /** A key comes in time however much is offered. Here that is several times what a link carries. */
 class BacklogBeforeKeyTest {
-  private static final int UPLINK_BYTES_PER_SECOND = 625_000;
   private static final Payload MESSAGE = new Payload(new byte[30_000], false);
   private static final long SEND_EVERY_US = 100 * MS;
 
@@ -30,6 +29,7 @@ class BacklogBeforeKeyTest {
   private final List<Machine> members = new ArrayList<>();
 
   private List<String> groups = List.of();
+  private int uplinkRate = 625_000;
   private int sends;
 
   @Test
@@ -48,10 +48,55 @@ class BacklogBeforeKeyTest {
     loseTheFarHead(32, head -> members.getFirst().revoke(head));
   }
 
+  /** B2803: the burst is too young to count as a backlog. */
+  @Test
+  void orGoesJustAfterABurstOnAnIdleLink() {
+    uplinkRate = 250_000;
+    form(12, 3, 5);
+
+    revokeTheFarHeadAfterABurst(300 * MS);
+  }
+
+  /** Each group then has a limit that would fill it. */
+  @Test
+  void evenOneThatEachGroupHasHadToItself() {
+    uplinkRate = 300_000;
+    form(12, 3, 5);
+    for (String group : groups) {
+      burstIn(List.of(group));
+      field.run(2 * SECOND);
+    }
+
+    revokeTheFarHeadAfterABurst(0);
+  }
+
+  private void revokeTheFarHeadAfterABurst(long leadUs) {
+    field.run(12 * SECOND);
+    Machine head = farHead();
+    burstIn(groups);
+    field.run(leadUs);
+
+    members.remove(head);
+    members.getFirst().revoke(head);
+
+    field.await(SPLIT_US, "one key without the head", this::haveOneKey);
+  }
+
+  private void burstIn(List<String> some) {
+    Machine sender = members.get(1);
+    for (int i = 0; i < 8 * some.size(); i++) {
+      Send send = new Send(++sends, 1, MESSAGE, 2000, 0);
+      sender.engine().send(sender.clockUs(), some.get(i % some.size()), send);
+    }
+  }
+
+  private Machine farHead() {
+    return members.stream().filter(each -> each.site.equals("site-1")).findFirst().orElseThrow();
+  }
+
   private void loseTheFarHead(int groupCount, Consumer<Machine> fault) {
     form(groupCount, 3, 5);
-    Machine head =
-        members.stream().filter(each -> each.site.equals("site-1")).findFirst().orElseThrow();
+    Machine head = farHead();
     offerFor(10 * SECOND);
     assertThat(haveOneKey()).as("whole before the fault").isTrue();
 
@@ -87,7 +132,7 @@ class BacklogBeforeKeyTest {
   private void form(int groupCount, int... sizes) {
     field.farUs = 30 * MS;
     for (int site = 0; site < sizes.length; site++) {
-      field.uplinkRates.put("site-" + site, UPLINK_BYTES_PER_SECOND);
+      field.uplinkRates.put("site-" + site, uplinkRate);
       for (int i = 0; i < sizes[site]; i++) {
         members.add(field.add("n" + members.size(), "site-" + site));
       }

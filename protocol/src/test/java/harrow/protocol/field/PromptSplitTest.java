@@ -14,6 +14,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** On busy and ample links, 80 ms apart, a loss costs its verdict and little else. */
 class PromptSplitTest {
@@ -40,24 +42,26 @@ class PromptSplitTest {
     assertThat(groups).allMatch(group -> Node.shareView(group, site), "has a view of the site");
   }
 
-  /** B2683: a far verdict waits 825 ms in case the route has grown longer. */
+  /** A far verdict waits 825 ms in case the route has grown longer. */
   @Test
-  void aHeadThatItsOwnSiteHasGivenUpIsNotAwaitedByAnotherRoute() {
+  void aHeadThatCrashesIsOutWithinASecond() {
     form(3, 3);
 
     members.remove(6).kill();
-    talk(810 * MS);
+    talk(SECOND);
 
     assertThat(Node.shareView(GROUP, members)).as("a view without the head").isTrue();
   }
 
-  @Test
-  void butItsPauseForAFadeEndsNothing() {
+  /** B2800: its own site gives it up sooner than its parent does. */
+  @ParameterizedTest
+  @ValueSource(ints = {500, 700, 800})
+  void butAShorterPauseEndsNothing(int pauseMs) {
     form(3, 3);
     Machine head = members.remove(6);
 
     head.freeze(true);
-    talk(500 * MS);
+    talk(pauseMs * MS);
     head.freeze(false);
     talk(2 * SECOND);
 

@@ -44,6 +44,7 @@ import harrow.protocol.frame.Signers;
 import harrow.protocol.frame.StopSums;
 import harrow.protocol.frame.StoreFrame;
 import harrow.protocol.frame.StreamFrame.Ordered;
+import harrow.protocol.frame.StreamFrame.Resubmit;
 import harrow.protocol.frame.StreamFrame.Shared;
 import harrow.protocol.frame.StreamFrame.Submit;
 import harrow.protocol.frame.StreamFrame.Unreachable;
@@ -177,6 +178,7 @@ final class Forgeries {
             new RollCallFrame.Doubt(GROUP, attempt, true),
             new RollCallFrame.CallOff(GROUP, attempt),
             new Submit(view, forged),
+            new Resubmit(view, all),
             run,
             new Shared(run, all),
             new Unreachable(view, all),
