@@ -13,6 +13,6 @@
 | the request alone | 77, 64 | Some requests were never sent: the link was flooded, or the sender had just moved. |
 | it is a note that gathers until it leaves, and goes to all children if none speaks for the sender | 4, 2 | What waited at a forwarder overdrew its ration, so it ended a view for what came down. |
 | shedding begins when half of the ration is spent | 0, 1 | The same, more rarely. |
-| a view is ended only if what cannot be shed takes half of the ration by itself | RESULT | |
+| a view is ended only if what cannot be shed takes half of the ration by itself | 0 | |
 
 **Tests.** `BurstAtOneRootTest` and `RationTest`. No test covers the second row.
