@@ -1076,6 +1076,7 @@ Their pages were written while they were open.
 - [B2803](bugs/B2803-a-burst-as-a-head-goes.md): a burst as a site's head went made its key late
 - [B2804](bugs/B2804-a-flood-in-many-groups-stalls-them.md): a flood in many groups ended calm views
 - [B2805](bugs/B2805-a-flood-in-many-groups-makes-keys-late.md): a flood in many groups makes keys late
+- [B2806](bugs/B2806-idle-groups-skew-the-turns.md): idle groups skewed the turns of busy ones
 - [B2850](bugs/B2850-leave-without-its-second-copy.md): a leave from a named group was undone, although it should have had a second copy
 - [B2851](bugs/B2851-session-gives-up-a-message-that-is-fetched-late.md): a stored session lost kept messages that its node fetched after a restart
 - [B2852](bugs/B2852-anothers-disk-blinds-assign.md): one field device's damaged store hid every instruction

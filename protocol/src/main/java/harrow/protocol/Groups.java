@@ -18,7 +18,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The groups that a node is in: which of them a frame is for, and whose turn comes first. */
@@ -122,12 +124,24 @@ final class Groups {
     }
     if (spent || station.clientsWereFull || links.budget().room() <= 0) {
       station.clientsWereFull = false;
-      Collections.rotate(groups, 1);
+      putFirst(waiting -> waiting - 1);
     } else if (station.linksWereFull && groups.size() > 1) {
       // By lot: room comes with a peer's receipts, whose beat could always favour one group.
-      Collections.rotate(groups, station.pick(groups.size()));
+      putFirst(station::pick);
     }
     station.linksWereFull = false;
+  }
+
+  /**
+   * Chooses by how many groups are waiting. A turn that fell to an idle one would go to the next
+   * that is busy, who would then get the more, the more idle ones it follows.
+   */
+  private void putFirst(IntUnaryOperator choice) {
+    int[] waiting =
+        IntStream.range(0, groups.size()).filter(i -> groups.get(i).isBlocked()).toArray();
+    if (waiting.length > 0) {
+      Collections.rotate(groups, -waiting[choice.applyAsInt(waiting.length)]);
+    }
   }
 
   /** O9: counts the memory of all groups. */

@@ -270,6 +270,11 @@ public final class Group {
     return hasWork() || acknowledges;
   }
 
+  /** Whether it lacked something that all groups share at its last poll, and will try again. */
+  public boolean isBlocked() {
+    return blocked;
+  }
+
   private boolean hasWork() {
     return mustSteer() || blocked || station.agenda.due(passUs);
   }

@@ -4,6 +4,8 @@ import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.SECOND;
 import static harrow.protocol.station.Promised.HEAL_US;
 import static harrow.protocol.station.Promised.SPLIT_US;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.protocol.api.Event;
@@ -12,8 +14,10 @@ import harrow.protocol.api.Send;
 import harrow.protocol.network.Node;
 import harrow.testing.OpenBug;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -27,6 +31,7 @@ class FloodInManyGroupsTest {
   private final Field field = new Field(1);
   private final List<String> groups = IntStream.range(0, 100).mapToObj(i -> "g" + i).toList();
   private final List<Machine> members = new ArrayList<>();
+  private List<String> flooded = groups;
   private int sends;
 
   @BeforeEach
@@ -66,6 +71,26 @@ class FloodInManyGroupsTest {
     assertThat(haveOneKey()).as("one key without it").isTrue();
   }
 
+  /** B2806: the first of them follows all the idle ones in the order of joining. */
+  @Test
+  void aFewAmongManyIdleOnesShareTheLinkAlike() {
+    Machine root = members.getFirst();
+    flooded =
+        groups.stream()
+            .filter(group -> root.internals().view(group).isSequencer())
+            .limit(4)
+            .toList();
+
+    floodFor(30 * SECOND);
+
+    Map<String, Long> delivered =
+        root.all(Event.Message.class).stream()
+            .collect(groupingBy(Event.Message::group, counting()));
+    assertThat(Collections.max(delivered.values()))
+        .as("the most of %s", delivered)
+        .isLessThan(2 * Collections.min(delivered.values()));
+  }
+
   private boolean haveOneKey() {
     return groups.stream().allMatch(group -> Node.shareView(group, members));
   }
@@ -73,7 +98,7 @@ class FloodInManyGroupsTest {
   private void floodFor(long forUs) {
     for (long endUs = field.nowUs() + forUs; field.nowUs() < endUs; field.run(STEP_US)) {
       for (Machine member : members) {
-        String group = groups.get(Math.floorMod(field.entropy.nextLong(), groups.size()));
+        String group = flooded.get(Math.floorMod(field.entropy.nextLong(), flooded.size()));
         member.engine().send(member.clockUs(), group, new Send(++sends, 1, MESSAGE, 2000, 0));
       }
     }
