@@ -27,6 +27,11 @@
     </dependency>
     <dependency>
       <groupId>harrow</groupId>
+      <artifactId>harrow-cli</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>harrow</groupId>
       <artifactId>harrow-testing</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

@@ -3,6 +3,7 @@ package harrow.security.fuzz;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.bridge.MqttFuzzer;
+import harrow.cli.archive.ArchiveFuzzer;
 import harrow.node.socket.SocketFuzzer;
 import harrow.protocol.frame.Codec;
 import harrow.protocol.frame.Frame;
@@ -29,7 +30,8 @@ class CorpusTest {
       classes = {
         DatagramFuzzer.class, PacketFuzzer.class, FrameFuzzer.class, MemberFuzzer.class,
         CredentialFuzzer.class, FileFuzzer.class, StateFuzzer.class, SocketFuzzer.class,
-        MqttFuzzer.class, StoreFuzzer.class, RouteFuzzer.class, TakFuzzer.class
+        MqttFuzzer.class, StoreFuzzer.class, RouteFuzzer.class, TakFuzzer.class,
+        ArchiveFuzzer.class
       })
   void survivesItsCorpus(Class<?> fuzzer) throws Exception {
     Method target = fuzzer.getMethod("fuzzerTestOneInput", byte[].class);
