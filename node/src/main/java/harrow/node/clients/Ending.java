@@ -9,17 +9,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A claim that has ended, and is still on the disk. */
 final class Ending {
-  /** A client has fired a will, and its later requests wait for the answer to that. */
-  static final class Release {
-    final Session owner;
-    Runnable answer = () -> {};
-    boolean awaitsWill;
-
-    Release(Session owner) {
-      this.owner = owner;
-    }
-  }
-
   final long id;
   final int bytes;
   final Consumer<Claims> restore;
@@ -47,8 +36,8 @@ final class Ending {
   /** That message, unless it was refused at once. */
   @Nullable Send send;
 
-  /** It is null unless a client waits for its will's first attempt to be made. */
-  @Nullable Release release;
+  /** It is null unless a client has fired its will, and the first attempt is still to be made. */
+  @Nullable Turn turn;
 
   Ending(long id, int bytes, boolean fire, Consumer<Claims> restore) {
     this.restore = restore;

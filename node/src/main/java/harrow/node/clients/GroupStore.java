@@ -15,6 +15,7 @@ import harrow.store.HungDisk;
 import harrow.store.LiveRecord;
 import harrow.store.Replica;
 import harrow.store.Stamp;
+import harrow.store.Will;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -178,6 +179,7 @@ final class GroupStore {
   }
 
   void claim(Session session, Send send, StoreRequest.Claim claim) {
+    wills.onQueued(session, claim);
     enqueue(
         session,
         send,
@@ -186,6 +188,7 @@ final class GroupStore {
 
           @Override
           public void start(Consumer<Store.Answer<Stamp>> done) {
+            wills.onDequeued(session, claim);
             wills.claim(session, claim, done);
             id = wills.idOf(session, claim.name());
           }
@@ -193,6 +196,7 @@ final class GroupStore {
           /** Its client would never release it, so its will must not be left to fire. */
           @Override
           public boolean abandon(boolean started) {
+            wills.onDequeued(session, claim);
             if (started && id == wills.idOf(session, claim.name())) {
               wills.withdraw(session, claim.name());
             }
@@ -206,14 +210,26 @@ final class GroupStore {
         session,
         send,
         new Change(session, release.ref()) {
+          private final Turn turn = new Turn(session);
+
           @Override
           public void start(Consumer<Store.Answer<Stamp>> done) {
-            wills.release(session, release, done);
+            wills.release(turn, release, done);
           }
 
           @Override
           public @Nullable Priority firedPriority() {
-            return release.fire() ? wills.priorityOf(session, release.name()) : null;
+            return wills.firedBy(session, release) instanceof Will will ? will.priority() : null;
+          }
+
+          @Override
+          public @Nullable Send takeWill() {
+            return turn.takeWill();
+          }
+
+          @Override
+          public boolean isRetracted() {
+            return turn.isVoid.getAsBoolean();
           }
 
           /** It is done all the same, or a will that its client has withdrawn would fire. */

@@ -55,7 +55,8 @@ final class Sends {
         request.priority(),
         request.view(),
         request.dateMs(),
-        null);
+        null,
+        false);
   }
 
   /** Its outcome is to bear the id under which it has been kept. */

@@ -123,7 +123,7 @@ public final class Session {
 
   /** Whether it is the node's own client for that purpose. */
   boolean sendsWills() {
-    return outlet instanceof Wills;
+    return outlet instanceof WillSender;
   }
 
   /** G17: whether a visit of this client's would be to hand over, or to make a leave known. */

@@ -64,6 +64,11 @@ final class StoreQueue {
       return null;
     }
 
+    /** The message of that will, which takes its place once it has been answered. */
+    default @Nullable Send takeWill() {
+      return null;
+    }
+
     /** It is on the disk, and its client had stopped waiting. */
     default void onStoredLate(T value) {}
 
@@ -92,7 +97,7 @@ final class StoreQueue {
 
   private final class Entry {
     final Session session;
-    final long heldUntilUs;
+    long heldUntilUs;
     Send send;
     long expiresUs;
 
@@ -106,7 +111,7 @@ final class StoreQueue {
     @Nullable Write<?> write;
 
     /** Its own lane, and that of a will which it fires. */
-    final List<Lane> holds;
+    List<Lane> holds;
 
     Entry(Session session, Send send, @Nullable Priority fired) {
       this.session = session;
@@ -457,7 +462,17 @@ final class StoreQueue {
   }
 
   private void leaveLane(Entry entry) {
-    for (Lane lane : entry.holds) {
+    List<Lane> left = new ArrayList<>(entry.holds);
+    Send will = entry.write == null ? null : entry.write.takeWill();
+    if (will != null) {
+      entry.send = will;
+      entry.holds = List.of(laneOf(will));
+      entry.expiresUs = entry.heldUntilUs = desk.nowUs() + will.holdMs() * MS;
+      left.remove(laneOf(will));
+      enter(entry, outgoing);
+      drain(laneOf(will));
+    }
+    for (Lane lane : left) {
       Objects.requireNonNull(lanes.get(lane)).remove(entry);
       drain(lane);
     }

@@ -4,6 +4,7 @@ import harrow.protocol.api.Payload;
 import harrow.protocol.api.Send;
 import harrow.store.Will;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Takes each of a client's requests for the store to the part that serves it. */
 final class StoreRequests {
@@ -20,18 +21,19 @@ final class StoreRequests {
     switch (request) {
       case StoreRequest.Put put ->
           admit(session, put.send(), (at, send) -> at.put(session, send, put));
-      case StoreRequest.Claim claim -> {
-        Payload payload = claim.will() instanceof Will will ? will.draft().payload() : NOTHING;
-        admit(
-            session,
-            new Request.Send(group, claim.ref(), payload),
-            (at, send) -> at.claim(session, send, claim));
-      }
-      case StoreRequest.Release release ->
+      case StoreRequest.Claim claim ->
           admit(
               session,
-              new Request.Send(group, release.ref(), NOTHING),
-              (at, send) -> at.release(session, send, release));
+              roomFor(group, claim.ref(), claim.will()),
+              (at, send) -> at.claim(session, send, claim));
+      case StoreRequest.Release release -> {
+        Will will =
+            desk.find(group) instanceof GroupStore at ? at.wills.firedBy(session, release) : null;
+        admit(
+            session,
+            roomFor(group, release.ref(), will),
+            (at, send) -> at.release(session, send, release));
+      }
       case KeptRequest.Keep keep ->
           admit(session, keep.send(), (at, send) -> at.keep(session, send, keep));
       case KeptRequest.Upload upload ->
@@ -58,6 +60,11 @@ final class StoreRequests {
         }
       }
     }
+  }
+
+  /** It is never sent, and only opens the account of a claim or a release. */
+  private static Request.Send roomFor(String group, String ref, @Nullable Will will) {
+    return new Request.Send(group, ref, will == null ? NOTHING : will.draft().payload());
   }
 
   private void inquire(Inquiry<?> inquiry) {

@@ -338,8 +338,12 @@ public final class Switchboard {
 
   /** Opens the account of a request that is owed an outcome. Returns null if it has refused it. */
   @Nullable Send admit(Session session, Request.Send request) {
+    return admit(session, request, false);
+  }
+
+  @Nullable Send admit(Session session, Request.Send request, boolean hasOwnRoom) {
     String group = request.group();
-    boolean room = sends.hasRoomFor(session, request.priority());
+    boolean room = hasOwnRoom || sends.hasRoomFor(session, request.priority());
     Send send = sends.open(session, request);
     Seat seat = seats.get(group);
     int size = send.payload().bytes().length;

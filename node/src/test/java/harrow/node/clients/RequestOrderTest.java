@@ -1,6 +1,7 @@
 package harrow.node.clients;
 
 import static harrow.node.clients.Pair.GROUP;
+import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,9 +12,10 @@ import harrow.node.socket.RequestParser;
 import harrow.node.store.InlineStore;
 import harrow.protocol.api.Result;
 import harrow.store.LiveRecord;
-import harrow.testing.OpenBug;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -87,7 +89,6 @@ class RequestOrderTest {
   }
 
   @Test
-  @OpenBug(id = "B2281", failsWith = "the order that cy heard")
   void aWillThatMustBeSentAgainKeepsItsPlace() throws BadRequest {
     Pair.Client cy = net.join(net.add("cy"));
     ana.awaitMembers(3);
@@ -103,6 +104,94 @@ class RequestOrderTest {
 
     assertThat(heardBy(cy)).containsExactlyInAnyOrder("off", "on");
     assertThat(heardBy(cy)).as("the order that cy heard").containsExactly("off", "on");
+  }
+
+  @Test
+  void aWillKeepsItsPlaceThoughItsClaimWasNotYetSavedWhenItWasReleased() throws BadRequest {
+    ask("held", FOR_THREE + ",'hold_ms':1000");
+    ask("claim", "'op':'claim','name':'pump','text':'off','priority':'urgent'");
+    ask("release", "'op':'release','name':'pump','fire':true");
+    ask("send", "'op':'send','text':'on','priority':'urgent'");
+    net.runFor(3 * SECOND);
+
+    assertThat(heardBy(bo)).containsExactly("off", "on");
+  }
+
+  @Test
+  void aWillFollowsASendThatWaitsInTheNodeAtItsPriority() throws BadRequest {
+    ask("claim", "'op':'claim','name':'pump','text':'off','priority':'urgent'");
+    net.runFor(SECOND);
+
+    ask("held", FOR_THREE + ",'hold_ms':1000,'priority':'urgent'");
+    ask("send", "'op':'send','text':'last words','priority':'urgent'");
+    ask("release", "'op':'release','name':'pump','fire':true");
+    net.runFor(3 * SECOND);
+
+    assertThat(heardBy(bo)).containsExactly("last words", "off");
+  }
+
+  @Test
+  void aWillIsNotTurnedAwayByItsClientsFullLine() throws BadRequest {
+    ask("claim", "'op':'claim','name':'pump','text':'off'");
+    net.runFor(SECOND);
+
+    for (int i = 0; i < 20; i++) {
+      ask("held", "'op':'send','min_members':3,'hold_ms':500,'text':'" + "x".repeat(60_000) + "'");
+    }
+    ask("release", "'op':'release','name':'pump','fire':true");
+    net.runFor(SECOND * 3 / 4);
+    ask("send", "'op':'send','text':'on'");
+    net.runFor(3 * SECOND);
+
+    assertThat(heardBy(bo)).containsExactly("off", "on");
+  }
+
+  @Test
+  void norDoesItWaitForADiskThatFails() throws BadRequest {
+    ask("claim", "'op':'claim','name':'pump','text':'off'");
+    net.runFor(SECOND);
+
+    anasDisk.refusesToRead = true;
+    ask("release", "'op':'release','name':'pump','fire':true");
+    ask("send", "'op':'send','text':'on'");
+    net.runFor(SECOND / 2);
+    anasDisk.refusesToRead = false;
+    net.runFor(5 * SECOND);
+
+    assertThat(heardBy(bo)).containsExactly("off", "on");
+  }
+
+  /** Every request's text is its number, so whatever a member first hears must rise. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void willsAndSendsKeepTheirOrderThroughAnySplits(int seed) throws BadRequest {
+    Random random = new Random(seed);
+    List<Pair.Client> all = List.of(ana, bo, net.join(net.add("cy")), net.join(net.add("di")));
+    ana.awaitMembers(4);
+    List<String> wills = new ArrayList<>();
+    for (int number = 0; number < 150; number++) {
+      String text = ",'text':'" + number + "'";
+      if (random.nextBoolean()) {
+        String key = random.nextBoolean() ? ",'key':'k" + number + "'" : "";
+        ask("claim", "'op':'claim','name':'n" + number + "'" + text + key);
+        ask("release", "'op':'release','fire':true,'name':'n" + number + "'");
+        wills.add("" + number);
+      } else {
+        ask("send", (random.nextBoolean() ? "'op':'send'" : "'op':'put','key':'k'") + text);
+      }
+      if (random.nextInt(12) == 0) {
+        net.cutOff.clear();
+        net.cutOff.add(all.get(random.nextInt(all.size())).node);
+      }
+      net.runFor(random.nextInt(400) * MS);
+    }
+    net.cutOff.clear();
+    net.runFor(9 * SECOND);
+
+    assertThat(heardBy(ana)).containsAll(wills);
+    for (Pair.Client each : all) {
+      assertThat(heardBy(each).stream().distinct().map(Integer::valueOf)).isSorted();
+    }
   }
 
   @ParameterizedTest

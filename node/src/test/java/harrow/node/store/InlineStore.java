@@ -39,6 +39,9 @@ public final class InlineStore implements Store, AutoCloseable {
   /** A group whose records cannot be read. */
   String damaged = "";
 
+  /** No group's records can be read or written. */
+  public boolean refusesToRead;
+
   /** It hangs as in a sync, when the work can no longer be cancelled. */
   public boolean answersNothing;
 
@@ -121,7 +124,7 @@ public final class InlineStore implements Store, AutoCloseable {
       GroupStorage sound = storage.of(group);
       InvocationHandler reads =
           (_, method, arguments) -> {
-            if (group.equals(damaged) && method.getName().equals("nextDueUs")) {
+            if (refusesToRead || (group.equals(damaged) && method.getName().equals("nextDueUs"))) {
               throw new StorageFailure("damaged", null);
             }
             try {
@@ -130,11 +133,9 @@ public final class InlineStore implements Store, AutoCloseable {
               throw e.getCause();
             }
           };
-      return damaged.isEmpty()
-          ? sound
-          : (GroupStorage)
-              Proxy.newProxyInstance(
-                  getClass().getClassLoader(), new Class<?>[] {GroupStorage.class}, reads);
+      return (GroupStorage)
+          Proxy.newProxyInstance(
+              getClass().getClassLoader(), new Class<?>[] {GroupStorage.class}, reads);
     }
 
     @Override

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param view the id of the only view that it may go out in, or empty for any
  * @param dateMs a time on this node's clock, which each member is told on its own (O17)
  * @param readers if not null, it is refused rather than go out in a view with anybody else
+ * @param insists if its view ends before this member has delivered it, it goes again in the next,
+ *     ahead of all that is held, though another side may have it. No full line refuses it (O5).
  */
 public record Send(
     long token,
@@ -25,7 +27,8 @@ public record Send(
     Priority priority,
     String view,
     OptionalLong dateMs,
-    @Nullable Readers readers) {
+    @Nullable Readers readers,
+    boolean insists) {
   /** A send that any member may read. */
   public Send(
       long token,
@@ -36,7 +39,7 @@ public record Send(
       Priority priority,
       String view,
       OptionalLong dateMs) {
-    this(token, client, payload, holdMs, minMembers, true, priority, view, dateMs, null);
+    this(token, client, payload, holdMs, minMembers, true, priority, view, dateMs, null, false);
   }
 
   /** A send without a date. */
@@ -67,7 +70,8 @@ public record Send(
         priority,
         view,
         itsDateMs,
-        readers);
+        readers,
+        insists);
   }
 
   public Send withHoldMs(long otherMs) {
@@ -81,19 +85,40 @@ public record Send(
         priority,
         view,
         dateMs,
-        readers);
+        readers,
+        insists);
   }
 
-  /** It keeps its order with that client's sends instead. */
+  /** It keeps its order with that client's sends instead, and {@link #insists} on its place. */
   public Send inTurnOf(long other) {
     return new Send(
-        token, other, payload, holdMs, minMembers, countsVisitors, priority, view, dateMs, readers);
+        token,
+        other,
+        payload,
+        holdMs,
+        minMembers,
+        countsVisitors,
+        priority,
+        view,
+        dateMs,
+        readers,
+        true);
   }
 
   /** If it is tied to a view, that is the one in which it was saved. */
   public Send onlyFor(Readers those) {
     String only = view.isEmpty() ? "" : those.view();
     return new Send(
-        token, client, payload, holdMs, minMembers, countsVisitors, priority, only, dateMs, those);
+        token,
+        client,
+        payload,
+        holdMs,
+        minMembers,
+        countsVisitors,
+        priority,
+        only,
+        dateMs,
+        those,
+        insists);
   }
 }

@@ -106,12 +106,13 @@ public final class Group {
     this.name = name;
     this.observer = observer;
 
+    outbox = new Outbox(station, name);
     views =
         new Views(
             new View.Context(station, links, links::answeredSince, name),
             registrar.lastMembership(name),
-            this::missingFrom);
-    outbox = new Outbox(station, name);
+            this::missingFrom,
+            outbox);
     seat = new Seat(station, links, vetting, registrar, name, views, wantsSignatures, knowsPeers);
   }
 

@@ -13,6 +13,7 @@ import harrow.protocol.frame.SignedLeave;
 import harrow.protocol.frame.TreeFrame.Place;
 import harrow.protocol.keytree.ViewKey;
 import harrow.protocol.keytree.Witness;
+import harrow.protocol.ordering.Outbox;
 import harrow.protocol.ordering.View;
 import harrow.protocol.overlay.Tree;
 import harrow.protocol.register.LastMembership;
@@ -82,8 +83,10 @@ final class Views {
 
   private final LastMembership before;
   private final Absences absences;
+  private final Outbox outbox;
 
-  Views(View.Context context, LastMembership before, Absences absences) {
+  Views(View.Context context, LastMembership before, Absences absences, Outbox outbox) {
+    this.outbox = outbox;
     this.context = context;
     this.before = before;
     this.absences = absences;
@@ -292,6 +295,9 @@ final class Views {
                 && old.stability().digest().equals(origin.holding().history())
             ? old
             : null;
+    if (old != null && unnumbered == null) {
+      outbox.takeBack(old);
+    }
     BitSet leavers = (BitSet) departed.clone();
     leavers.or(origin.holding().departed());
     noteSigned(origin.holding().leaves());
@@ -361,12 +367,18 @@ final class Views {
 
   /** V22. It must come before any other send in the new view, and after all that may end it. */
   void sealAnew() {
-    if (unnumbered != null && open() instanceof View view) {
-      view.sealAnew(unnumbered);
-      aftermath.forgetSettled();
-      aftermath.poll(view);
+    if (unnumbered instanceof View old) {
+      unnumbered = null;
+      View view = open();
+      if (view != null) {
+        view.sealAnew(old);
+      }
+      outbox.takeBack(old);
+      if (view != null) {
+        aftermath.forgetSettled();
+        aftermath.poll(view);
+      }
     }
-    unnumbered = null;
   }
 
   /** Gives the outcomes that are known by now, and returns whether anything of ours was proved. */

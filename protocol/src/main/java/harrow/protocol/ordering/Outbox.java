@@ -2,6 +2,7 @@ package harrow.protocol.ordering;
 
 import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.NEVER;
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import harrow.protocol.api.Event;
@@ -128,7 +129,7 @@ public final class Outbox {
     Line line = lines.computeIfAbsent(send.priority(), _ -> new Line());
     if (send.payload().bytes().length > send.payload().maxBytes()) {
       refuse(send, "the payload is larger than 64 KiB");
-    } else if (heldAhead(send) > mostHeld(line, open)) {
+    } else if (!send.insists() && heldAhead(send) > mostHeld(line, open)) {
       refuse(send, "too many sends are held already; wait for their outcomes");
     } else {
       if (open != null
@@ -249,13 +250,29 @@ public final class Outbox {
           && (line.keptOut == null || send.holdMs() > line.keptOut.holdMs())) {
         line.keptOut = send;
       }
-      mayHold = true;
       line.held.add(entry);
-      line.weight += entry.weight();
-      line.clients.merge(send.client(), entry.weight(), Integer::sum);
-      line.obstacles.add(obstacle);
+      noteHeld(line, entry, requireNonNull(obstacle));
+    }
+  }
 
-      line.firstExpiryUs = Math.min(line.firstExpiryUs, entry.untilUs);
+  private void noteHeld(Line line, Held entry, Obstacle obstacle) {
+    mayHold = true;
+    line.weight += entry.weight();
+    line.clients.merge(entry.send.client(), entry.weight(), Integer::sum);
+    line.obstacles.add(obstacle);
+    line.firstExpiryUs = Math.min(line.firstExpiryUs, entry.untilUs);
+  }
+
+  /**
+   * O5: puts the insistent sends that an ended view has not delivered ahead of all that is held.
+   */
+  public void takeBack(View ended) {
+    for (Held entry : ended.pending().recallInsistent().reversed()) {
+      Line line = lines.computeIfAbsent(entry.send.priority(), _ -> new Line());
+      line.sinceUs = line.held.isEmpty() ? station.nowUs() : line.sinceUs;
+      line.held.addFirst(entry);
+      noteHeld(line, entry, Obstacle.REKEY);
+      station.agenda.soon();
     }
   }
 

@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -296,14 +297,24 @@ public final class Pending {
    * Newcomers are shown none that was sent before they were called.
    */
   List<Held> recall(Predicate<Send> wanted, boolean forNewcomers) {
+    return recall((held, sentUs) ->
+        !impersonated
+            && station.nowUs() <= held.untilUs()
+            && (!forNewcomers || sentUs >= calledUs || held.send().insists())
+            && wanted.test(held.send()));
+  }
+
+  /** O5: the same for those that go again whoever may have them. */
+  List<Held> recallInsistent() {
+    return recall((held, _) -> held.send().insists());
+  }
+
+  private List<Held> recall(BiPredicate<Held, Long> wanted) {
     List<Held> sends = new ArrayList<>();
     for (Lane lane : lanes.values()) {
-      for (int count = impersonated ? 0 : lane.unordered.size(); count > 0; count--) {
+      for (int count = lane.unordered.size(); count > 0; count--) {
         Unordered next = lane.unordered.remove();
-        if (next.held != null
-            && station.nowUs() <= next.held.untilUs()
-            && (!forNewcomers || next.sentUs >= calledUs)
-            && wanted.test(next.held.send())) {
+        if (next.held != null && wanted.test(next.held, next.sentUs)) {
           sends.add(next.held);
           messages--;
           next = new Unordered(null, next.entry, next.sentUs, next.ahead);
