@@ -118,22 +118,16 @@ final class Broker {
   /** A client's answers come in the order of its publications, though their verdicts need not. */
   CompletableFuture<Verdict> publish(
       String clientId, Publication publication, Consumer<Verdict> answer) {
-    return await(clientId, publication, route(clientId, publication, false), answer);
+    return publish(clientId, publication, Outgoing.Kind.SINGLE, answer);
   }
 
   CompletableFuture<Verdict> publish(LastWill will) {
-    return await(
-        will.clientId(),
-        will.publication(),
-        route(will.clientId(), will.publication(), true),
-        _ -> {});
+    return publish(will.clientId(), will.publication(), Outgoing.Kind.WILL, _ -> {});
   }
 
-  private CompletableFuture<Verdict> await(
-      String clientId,
-      Publication publication,
-      CompletableFuture<Verdict> verdict,
-      Consumer<Verdict> answer) {
+  CompletableFuture<Verdict> publish(
+      String clientId, Publication publication, Outgoing.Kind kind, Consumer<Verdict> answer) {
+    CompletableFuture<Verdict> verdict = route(clientId, publication, kind);
     outbox(clientId)
         .add(
             publication,
@@ -148,7 +142,7 @@ final class Broker {
   }
 
   private CompletableFuture<Verdict> route(
-      String clientId, Publication publication, boolean isWill) {
+      String clientId, Publication publication, Outgoing.Kind kind) {
     if (local.covers(publication.topic())) {
       return CompletableFuture.completedFuture(publishHere(publication));
     }
@@ -158,7 +152,7 @@ final class Broker {
     }
     Outgoing outgoing =
         new Outgoing(
-            clientId, publication, wills.claim(clientId, publication.topic()), nowMs(), isWill);
+            clientId, publication, wills.claim(clientId, publication.topic()), nowMs(), kind);
     lanes.of(group).add(outgoing);
     return outgoing.verdict;
   }

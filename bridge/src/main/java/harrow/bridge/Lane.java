@@ -4,6 +4,7 @@ import static harrow.client.HarrowException.PASSING;
 
 import harrow.client.Event;
 import harrow.client.Outcome;
+import harrow.client.Send;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -24,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * the node has not delivered back never will be, so they are sent again ahead of all that waits.
  * Another side may have delivered the first copy, and knows the second by its {@link Envelope.Id}.
  * For one that has no id, see {@link Doubts}. Within a view the node keeps their order, since none
- * that would go again has a hold that runs out.
+ * that would go again has a hold that runs out. Nor does one pass another that the node refuses, if
+ * its client would send that again: those are {@link Send#inChain chained}.
  */
 final class Lane {
   /** Overflow refuses the newest. */
@@ -33,12 +35,16 @@ final class Lane {
   /** How a node's refusal begins if the view that a send was for has ended. */
   private static final String VIEW_ENDED = "it was only for view";
 
+  /** Its refusal of a send whose chain has broken. */
+  static final String CHAIN_BROKEN = "an earlier request of its chain has failed";
+
   /** After so long at the node, a publication may be waiting for a disk that hangs. */
   private static final long PLAIN_WAIT_MS = 5000;
 
   private static final Verdict NO_DISK = Verdict.failure("the node's disk is not answering");
 
-  private record Copy(Outgoing outgoing, Outgoing.Attempt attempt, int bytes) {}
+  private record Copy(
+      Outgoing outgoing, Outgoing.Attempt attempt, int bytes, Optional<String> chain) {}
 
   private final String group;
   private final String run;
@@ -62,6 +68,7 @@ final class Lane {
   private Event.@Nullable View view;
   private CompletableFuture<Verdict> joining = CompletableFuture.completedFuture(Verdict.SUCCESS);
   private long lastNumber;
+  private long lastChain;
   private boolean paused;
   private boolean advancing;
 
@@ -323,7 +330,11 @@ final class Lane {
   }
 
   private void sendFirst(Outgoing outgoing, Event.View in) {
-    send(++lastNumber, outgoing, in);
+    long number = ++lastNumber;
+    send(number, outgoing, in);
+    if (outgoing.kind == Outgoing.Kind.CHAINED) {
+      var _ = outgoing.verdict.thenAccept(verdict -> onChainedVerdict(number, outgoing, verdict));
+    }
     if (outgoing.publication.retain() && !outgoing.verdict.isDone()) {
       String topic = outgoing.publication.topic();
       if (lastValues.put(topic, outgoing) instanceof Outgoing earlier) {
@@ -331,6 +342,30 @@ final class Lane {
       }
       var _ = outgoing.verdict.thenRun(() -> lastValues.remove(topic, outgoing));
     }
+  }
+
+  /** The node refuses those behind a failure, and they must not go again before it. */
+  private void onChainedVerdict(long number, Outgoing outgoing, Verdict verdict) {
+    if (!verdict.succeeded() && !outgoing.isBehindAFailure) {
+      Stream.concat(
+              undelivered.tailMap(number).values().stream().map(Copy::outgoing),
+              toResend.tailMap(number).values().stream())
+          .filter(outgoing::sharesChain)
+          .forEach(later -> later.isBehindAFailure = true);
+    }
+  }
+
+  /** The chain of its client's that are at the node, which may have broken, or else a new one. */
+  private Optional<String> chainOf(Outgoing outgoing) {
+    if (outgoing.kind != Outgoing.Kind.CHAINED) {
+      return Optional.empty();
+    }
+    for (Copy copy : undelivered.descendingMap().values()) {
+      if (copy.outgoing().sharesChain(outgoing)) {
+        return copy.chain();
+      }
+    }
+    return Optional.of(run + "/" + ++lastChain);
   }
 
   private void send(long number, Outgoing outgoing, Event.View in) {
@@ -341,17 +376,21 @@ final class Lane {
     if (outgoing.verdict.isDone()) {
       return;
     }
+    Optional<String> chain = chainOf(outgoing);
     outgoing
         .attempt(
             groups,
             new Envelope.Id(run, number),
-            in.view(),
+            new Outgoing.Place(in.view(), chain),
             clock.getAsLong(),
             id -> kept.onSaved(number, id, outgoing))
         .ifPresent(attempt -> {
           Copy copy =
               new Copy(
-                  outgoing, attempt, Outgoing.OVERHEAD_BYTES + attempt.payload().bytes().length);
+                  outgoing,
+                  attempt,
+                  Outgoing.OVERHEAD_BYTES + attempt.payload().bytes().length,
+                  chain);
           undelivered.put(number, copy);
           window.take(copy.bytes());
           var _ = attempt.outcome().thenAccept(outcome -> ended(number, copy, outcome));
@@ -364,9 +403,12 @@ final class Lane {
     if (outcome instanceof Outcome.Confirmed) {
       window.noteConfirmed(copy.bytes() - Outgoing.OVERHEAD_BYTES);
       copy.outgoing().verdict.complete(Verdict.SUCCESS);
+    } else if (isLatest && copy.outgoing().isBehindAFailure) {
+      copy.outgoing().verdict.complete(Verdict.BEHIND_A_REFUSAL);
     } else if (isLatest
         && outcome instanceof Outcome.Refused(String reason)
         && !reason.startsWith(VIEW_ENDED)
+        && !reason.equals(CHAIN_BROKEN)
         && !PASSING.contains(reason)) {
       copy.outgoing().verdict.complete(Verdict.failure(reason));
     } else if (isLatest) {

@@ -163,8 +163,8 @@ final class NodeGroups implements Groups {
     if (wouldKeepForNobody(send.group())) {
       String reason =
           "the node knows of no other member of %s yet, so --keep would keep it for nobody";
-      return CompletableFuture.supplyAsync(
-          () -> new Outcome.Refused(reason.formatted(send.group())), loop);
+      // At once, since the node's chain knows nothing of it.
+      return CompletableFuture.completedFuture(new Outcome.Refused(reason.formatted(send.group())));
     }
     return client()
         .keeping()

@@ -10,9 +10,11 @@ import io.netty.buffer.ByteBufUtil;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One publication on its way into its group, through as many attempts as that takes. */
@@ -39,12 +41,35 @@ final class Outgoing {
 
   record Attempt(Payload payload, CompletableFuture<Outcome> outcome) {}
 
+  /** Where an attempt may go out: in that view, and behind the others of that chain, if any. */
+  record Place(String view, Optional<String> chain) {
+    Send of(Send send) {
+      return chain.map(send::inChain).orElse(send).onlyInView(view);
+    }
+
+    Put of(Put put) {
+      return chain.map(put::inChain).orElse(put).onlyInView(view);
+    }
+  }
+
+  enum Kind {
+    WILL,
+
+    /** If it fails, its client sends it again, and then all that it has published since. */
+    CHAINED,
+    SINGLE
+  }
+
   final Publication publication;
   final CompletableFuture<Verdict> verdict = new CompletableFuture<>();
 
   final Doubts doubts = new Doubts();
   final String clientId;
-  private final boolean isWill;
+  final Kind kind;
+
+  /** An earlier one of its chain has failed, so it must not be handed to the node. */
+  boolean isBehindAFailure;
+
   private final Optional<String> claim;
   private final long publishedMs;
   private @Nullable Put first;
@@ -64,8 +89,8 @@ final class Outgoing {
       Publication publication,
       Optional<String> claim,
       long publishedMs,
-      boolean isWill) {
-    this.isWill = isWill;
+      Kind kind) {
+    this.kind = kind;
     this.clientId = clientId;
     this.publication = publication;
     this.claim = claim;
@@ -98,7 +123,14 @@ final class Outgoing {
 
   /** A value goes again under its first stamp, so that it cannot beat one that has replaced it. */
   boolean mayGoAgain(Event.View view) {
-    return !awaitsDisk && doubts.areSettledFor(view);
+    // The node is about to refuse what is behind it in its chain, which so has not overtaken it.
+    return !awaitsDisk
+        && (stamp != null || successors().noneMatch(it -> it.awaitsDisk && it.sharesChain(this)))
+        && doubts.areSettledFor(view);
+  }
+
+  boolean sharesChain(Outgoing other) {
+    return kind == Kind.CHAINED && other.kind == Kind.CHAINED && clientId.equals(other.clientId);
   }
 
   boolean hasAwaitedDisk(long forMs, long nowMs) {
@@ -114,7 +146,7 @@ final class Outgoing {
   }
 
   private boolean mayBeKept() {
-    return publication.qos() == 1 && !publication.retain() && !isWill;
+    return publication.qos() == 1 && !publication.retain() && kind != Kind.WILL;
   }
 
   void noteSuccessor(Outgoing next) {
@@ -123,12 +155,11 @@ final class Outgoing {
 
   /** Whether the node may have stamped a later value of its topic. */
   private boolean isOvertaken() {
-    for (Outgoing later = successor; later != null; later = later.successor) {
-      if (later.stamp != null || later.awaitsDisk) {
-        return true;
-      }
-    }
-    return false;
+    return successors().anyMatch(later -> later.stamp != null || later.awaitsDisk);
+  }
+
+  private Stream<Outgoing> successors() {
+    return Stream.iterate(successor, Objects::nonNull, each -> each.successor);
   }
 
   /** Whether a second copy would be delivered as a new one, which its QoS forbids. */
@@ -141,14 +172,18 @@ final class Outgoing {
   }
 
   /**
-   * Hands it to the node for that view alone, or else gives its verdict and returns nothing.
+   * Hands it to the node for that place alone, or else gives its verdict and returns nothing.
    *
    * @param saved told the id under which it is kept, if it is
    */
   Optional<Attempt> attempt(
-      Groups groups, Envelope.Id id, String view, long nowMs, Consumer<String> saved) {
+      Groups groups, Envelope.Id id, Place place, long nowMs, Consumer<String> saved) {
     if (kept) {
       verdict.complete(Verdict.SUCCESS);
+      return Optional.empty();
+    }
+    if (isBehindAFailure) {
+      verdict.complete(Verdict.BEHIND_A_REFUSAL);
       return Optional.empty();
     }
     attemptedMs = nowMs;
@@ -159,7 +194,7 @@ final class Outgoing {
     }
     if (first != null && stamp != null) {
       return Optional.of(
-          new Attempt(first.payload(), groups.put(first.again(stamp).onlyInView(view), _ -> {})));
+          new Attempt(first.payload(), groups.put(place.of(first.again(stamp)), _ -> {})));
     }
     if (isOvertaken()) {
       verdict.complete(Verdict.failure("the node may not have saved it, and has a later value"));
@@ -184,8 +219,8 @@ final class Outgoing {
         new Attempt(
             payload,
             going.retain()
-                ? put(groups, payload, going, view)
-                : transmit(groups, send(payload, going).onlyInView(view), keep, saved)));
+                ? put(groups, payload, going, place)
+                : transmit(groups, place.of(send(payload, going)), keep, saved)));
   }
 
   private CompletableFuture<Outcome> transmit(
@@ -212,7 +247,7 @@ final class Outgoing {
 
   private Send send(Payload payload, Publication left) {
     Send once = Send.of(publication.group(), payload);
-    Send send = publication.qos() == 0 && !isWill ? once : once.holdingFor(PATIENCE);
+    Send send = publication.qos() == 0 && kind != Kind.WILL ? once : once.holdingFor(PATIENCE);
     if (left.expiryS().isEmpty()) {
       return send;
     }
@@ -224,7 +259,7 @@ final class Outgoing {
   }
 
   private CompletableFuture<Outcome> put(
-      Groups groups, Payload payload, Publication going, String view) {
+      Groups groups, Payload payload, Publication going, Place place) {
     Put plain = Put.of(going.group(), going.topic(), payload).holdingFor(PATIENCE);
     Put put =
         going.isEmpty()
@@ -232,9 +267,7 @@ final class Outgoing {
             : going.lifetime().map(plain::expiringAfter).orElse(plain);
     first = claim.map(put::claimedBy).orElse(put);
     awaitsDisk = true;
-    return groups
-        .put(first.onlyInView(view), this::stored)
-        .whenComplete((_, _) -> awaitsDisk = false);
+    return groups.put(place.of(first), this::stored).whenComplete((_, _) -> awaitsDisk = false);
   }
 
   private void stored(Stamp given) {

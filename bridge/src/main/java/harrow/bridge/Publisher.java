@@ -18,8 +18,6 @@ import java.util.zip.CRC32;
 
 /** Takes one connection's publications, and answers each once it is confirmed or has failed. */
 final class Publisher {
-  private static final Verdict BEHIND_A_REFUSAL = Verdict.failure("an earlier one was refused");
-
   private final Connection connection;
   private final Session session;
   private final Subscriber subscriber;
@@ -33,8 +31,6 @@ final class Publisher {
 
   /** In MQTT 3.1.1, the verdicts that are awaited, in the order of their publications. */
   private final Set<CompletableFuture<Verdict>> awaited = new LinkedHashSet<>();
-
-  private final RepeatedValues repeatedValues = new RepeatedValues();
 
   Publisher(Connection connection, Session session, Subscriber subscriber, Broker broker) {
     this.connection = connection;
@@ -76,18 +72,12 @@ final class Publisher {
     Consumer<Verdict> answer = verdict -> answer(publication.qos(), packetId, verdict);
     if (session.open.get(packetId) instanceof Session.Open first
         && first.content() == content
-        && !(again && publication.retain() && repeatedValues.precede(publication.topic(), packetId))
         && ((again && !session.repeating) || publication.qos() == 2)) {
       // A second copy gets the answer of the first (MQTT-4.3.3-10).
       broker.outbox(session.clientId).add(publication, first.verdict(), answer);
       return;
     }
     session.repeating = again && (session.repeating || publication.qos() == 1);
-    if (!again) {
-      repeatedValues.clear();
-    } else if (publication.retain()) {
-      repeatedValues.add(publication.topic(), packetId);
-    }
     var open = new Session.Open(content, new CompletableFuture<>());
     session.open.put(packetId, open);
     var _ =
@@ -109,15 +99,16 @@ final class Publisher {
 
   private CompletableFuture<Verdict> route(Publication publication, Consumer<Verdict> answer) {
     if (refusing && !broker.local().covers(publication.topic())) {
-      var refusal = CompletableFuture.completedFuture(BEHIND_A_REFUSAL);
+      var refusal = CompletableFuture.completedFuture(Verdict.BEHIND_A_REFUSAL);
       broker.outbox(session.clientId).add(publication, refusal, answer);
       return refusal;
     }
-    CompletableFuture<Verdict> verdict = broker.publish(session.clientId, publication, answer);
-    if (!connection.greeting().isV5()) {
-      awaited.add(verdict);
-      var _ = verdict.thenAccept(given -> onVerdict(verdict, given));
+    if (connection.greeting().isV5()) {
+      return broker.publish(session.clientId, publication, answer);
     }
+    var verdict = broker.publish(session.clientId, publication, Outgoing.Kind.CHAINED, answer);
+    awaited.add(verdict);
+    var _ = verdict.thenAccept(given -> onVerdict(verdict, given));
     return verdict;
   }
 
@@ -127,7 +118,7 @@ final class Publisher {
       Set<CompletableFuture<Verdict>> later =
           awaited.stream().dropWhile(each -> !each.equals(verdict)).skip(1).collect(toSet());
       later.forEach(awaited::remove);
-      broker.withdraw(later, BEHIND_A_REFUSAL);
+      broker.withdraw(later, Verdict.BEHIND_A_REFUSAL);
     }
     awaited.remove(verdict);
   }

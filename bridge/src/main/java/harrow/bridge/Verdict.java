@@ -7,6 +7,7 @@ import io.netty.handler.codec.mqtt.MqttReasonCodes.PubAck;
 /** How a publication or a request ended. The reason is for people, and empty for success. */
 record Verdict(PubAck code, String reason) {
   static final Verdict SUCCESS = new Verdict(PubAck.SUCCESS, "");
+  static final Verdict BEHIND_A_REFUSAL = failure("an earlier one was refused");
 
   /** A failure that need not happen again. */
   static Verdict failure(String reason) {

@@ -5,12 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harrow.client.Outcome;
 import harrow.client.Put;
 import harrow.client.Stamp;
-import harrow.testing.OpenBug;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A client's publications keep their order when the node is slow, or turns one of them away. */
@@ -48,30 +49,55 @@ class RefusalOrderTest extends Rig {
     assertThat(sent).hasSize(atNode);
   }
 
-  @Test
-  void aRefusedValueThatItsClientSendsAgainIsFollowedByItsLaterOnes() {
+  /** As a node does, it refuses the rest of that one's chain. */
+  private void fail(Sent first, Outcome outcome) {
+    List<Sent> behind =
+        sent.stream()
+            .filter(it -> it != first && it.chain().isPresent() && it.chain().equals(first.chain()))
+            .toList();
+    first.outcome().complete(outcome);
+    behind.forEach(it -> it.outcome().complete(new Outcome.Refused(Lane.CHAIN_BROKEN)));
+  }
+
+  private List<String> confirmed() {
+    return sent.stream().filter(it -> it.outcome().join().equals(STABLE)).map(Sent::body).toList();
+  }
+
+  /** B2436. The second is retained, or plain. */
+  @ParameterizedTest
+  @CsvSource({"35, 3d", "34, 3c"})
+  void whatIsAlreadyAtTheNodeDoesNotPassARefusedOneEither(String second, String again) {
     diskFails = true;
-    say(STORED + numbered("35", 1));
+    say(STORED + numbered("35", 1) + numbered(second, 2));
+    fail(sent.getFirst(), new Outcome.Refused("the disk is full"));
     diskFails = false;
-    say(numbered("35", 2));
-    sent.getFirst().outcome().complete(new Outcome.Refused("the disk is full"));
+    pass(Broker.TICK_MS);
     confirmAll();
-    connect(STORED + numbered("3d", 1) + numbered("3d", 2));
+    connect(STORED + numbered("3d", 1) + numbered(again, 2));
     confirmAll();
-    assertThat(requests).containsExactly("1", "2", "1", "2");
+    assertThat(confirmed()).containsExactly("1", "2");
     assertThat(heard()).isEqualTo("50020001" + "50020002");
   }
 
   @Test
-  @OpenBug(id = "B2436", failsWith = "the last that the node was given")
-  void whatIsAlreadyAtTheNodeDoesNotPassARefusedOneEither() {
+  void norOneInDoubtThatTheBridgeSendsAgain() {
     diskFails = true;
-    say(STORED + numbered("35", 1) + numbered("34", 2));
-    sent.getFirst().outcome().complete(new Outcome.Refused("the disk is full"));
+    say(STORED + numbered("33", 1) + numbered("32", 2));
+    fail(sent.getFirst(), new Outcome.Unknown());
+    pass(Broker.TICK_MS);
     confirmAll();
-    connect(STORED + numbered("3d", 1) + numbered("3c", 2));
+    assertThat(confirmed()).containsExactly("1", "2");
+    assertThat(sent.getLast().chain()).isNotEqualTo(sent.getFirst().chain());
+  }
+
+  @Test
+  void anotherClientsPublicationsAreNotRefusedWithIt() {
+    diskFails = true;
+    say(STORED + numbered("33", 1));
+    connect(ANONYMOUS + numbered("32", 2));
+    fail(sent.getFirst(), new Outcome.Refused("the disk is full"));
     confirmAll();
-    assertThat(requests.getLast()).as("the last that the node was given").isEqualTo("2");
+    assertThat(confirmed()).containsExactly("2");
   }
 
   @Test

@@ -151,7 +151,12 @@ class RetainedTest extends Rig {
     view("g", "next");
     sent.getFirst().outcome().complete(new Outcome.Unknown());
     assertThat(sent.getLast().put())
-        .isEqualTo(sent.getFirst().put().again(sent.getFirst().stamp()).onlyInView("next"));
+        .isEqualTo(
+            sent.getFirst()
+                .put()
+                .again(sent.getFirst().stamp())
+                .onlyInView("next")
+                .inChain(sent.getLast().chain().orElseThrow()));
     assertThat(heard()).isEmpty();
     confirmAll();
     assertThat(heard()).isEqualTo("40020001");

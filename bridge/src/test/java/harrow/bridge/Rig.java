@@ -56,6 +56,10 @@ class Rig implements Groups {
       return (put == null ? send.view() : put.view()).orElseThrow();
     }
 
+    Optional<String> chain() {
+      return put == null ? send.chain() : put.chain();
+    }
+
     String body() {
       return new String(Envelope.unwrap("g", payload()).publication().body(), UTF_8);
     }

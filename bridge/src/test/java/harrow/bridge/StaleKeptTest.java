@@ -41,7 +41,8 @@ class StaleKeptTest {
             Optional.empty(),
             Optional.empty(),
             Optional.empty(),
-            true);
+            true,
+            false);
     assertThat(marksOn(Envelope.unwrap(will).publication())).containsExactly("harrow-presumed");
   }
 
@@ -57,7 +58,9 @@ class StaleKeptTest {
             new Payload.Text("low"),
             Optional.of(Duration.ofHours(1)),
             Optional.empty(),
-            Optional.of(freshFor)));
+            Optional.of(freshFor),
+            false,
+            false));
     mirror.catchUp(Set.of());
     return marksOn(mirror.matching("g/ford").getFirst());
   }

@@ -33,7 +33,8 @@ class WireTest extends Rig {
     pass(Broker.TICK_MS);
     assertThat(heard()).isEmpty();
 
-    assertThat(sent.get(2).send()).isEqualTo(sent.get(0).send());
+    assertThat(sent.get(2).send())
+        .isEqualTo(sent.get(0).send().inChain(sent.get(2).chain().orElseThrow()));
     sent.get(2).outcome().complete(STABLE);
     assertThat(heard()).isEqualTo("40020001" + "40020002");
   }

@@ -2,6 +2,7 @@ package harrow.client;
 
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /**
  * A value for a key, and how to send its live message.
@@ -12,6 +13,7 @@ import java.util.Optional;
  * @param view the id of the only view that the live message may go out in, if any
  * @param stamp that of the earlier put which this one repeats, if any
  * @param date see {@link #dated}
+ * @param chain see {@link Send#inChain}
  */
 public record Put(
     String group,
@@ -24,7 +26,8 @@ public record Put(
     Optional<String> view,
     Optional<Stamp> stamp,
     Priority priority,
-    Optional<Date> date) {
+    Optional<Date> date,
+    Optional<String> chain) {
   /**
    * When a change was made.
    *
@@ -32,21 +35,6 @@ public record Put(
    * @param after the stamp that the key had then, if it is known
    */
   public record Date(long atMs, Optional<Stamp> after) {}
-
-  /** A put without a date. */
-  public Put(
-      String group,
-      String key,
-      Payload payload,
-      boolean clear,
-      Optional<Duration> expiry,
-      Optional<String> claim,
-      Duration hold,
-      Optional<String> view,
-      Optional<Stamp> stamp,
-      Priority priority) {
-    this(group, key, payload, clear, expiry, claim, hold, view, stamp, priority, Optional.empty());
-  }
 
   /** Returns a put that never expires, with a live message that is held for up to 30 s. */
   public static Put of(String group, String key, Payload payload) {
@@ -60,66 +48,44 @@ public record Put(
         Duration.ofSeconds(30),
         Optional.empty(),
         Optional.empty(),
-        Priority.NORMAL);
+        Priority.NORMAL,
+        Optional.empty(),
+        Optional.empty());
   }
 
   /** Returns this put as a clearing of its key. */
   public Put clearing() {
-    return new Put(group, key, payload, true, expiry, claim, hold, view, stamp, priority, date);
+    return with(it -> it.clear = true);
   }
 
   /** Returns this put with a lifetime, which is rounded up to whole seconds. */
   public Put expiringAfter(Duration lifetime) {
-    return new Put(
-        group,
-        key,
-        payload,
-        clear,
-        Optional.of(lifetime),
-        claim,
-        hold,
-        view,
-        stamp,
-        priority,
-        date);
+    return with(it -> it.expiry = Optional.of(lifetime));
   }
 
   /** Returns this put on behalf of a name, so that no will of an earlier claim replaces it. */
   public Put claimedBy(String name) {
-    return new Put(
-        group, key, payload, clear, expiry, Optional.of(name), hold, view, stamp, priority, date);
+    return with(it -> it.claim = Optional.of(name));
   }
 
   /** Returns this put with another limit on how long its live message is held. */
   public Put holdingFor(Duration hold) {
-    return new Put(group, key, payload, clear, expiry, claim, hold, view, stamp, priority, date);
+    return with(it -> it.hold = hold);
   }
 
   /** Returns this put with a live message for that view alone. The value is stored in any case. */
   public Put onlyInView(String id) {
-    return new Put(
-        group, key, payload, clear, expiry, claim, hold, Optional.of(id), stamp, priority, date);
+    return with(it -> it.view = Optional.of(id));
   }
 
   /** Returns this put, which was stored under that stamp, as a repeat of its live message. */
   public Put again(Stamp earlier) {
-    return new Put(
-        group,
-        key,
-        payload,
-        clear,
-        expiry,
-        claim,
-        hold,
-        view,
-        Optional.of(earlier),
-        priority,
-        date);
+    return with(it -> it.stamp = Optional.of(earlier));
   }
 
   /** Returns this put with another priority. */
   public Put withPriority(Priority priority) {
-    return new Put(group, key, payload, clear, expiry, claim, hold, view, stamp, priority, date);
+    return with(it -> it.priority = priority);
   }
 
   /**
@@ -127,17 +93,60 @@ public record Put(
    * beats the one with the stamp {@code after} whatever the clocks say.
    */
   public Put dated(long atMs, Optional<Stamp> after) {
-    return new Put(
-        group,
-        key,
-        payload,
-        clear,
-        expiry,
-        claim,
-        hold,
-        view,
-        stamp,
-        priority,
-        Optional.of(new Date(atMs, after)));
+    return with(it -> it.date = Optional.of(new Date(atMs, after)));
+  }
+
+  /** See {@link Send#inChain}. */
+  public Put inChain(String name) {
+    return with(it -> it.chain = Optional.of(name));
+  }
+
+  private Put with(Consumer<Fields> change) {
+    Fields fields = new Fields(this);
+    change.accept(fields);
+    return fields.build();
+  }
+
+  /** What the methods above may change. */
+  private static final class Fields {
+    boolean clear;
+    Optional<Duration> expiry;
+    Optional<String> claim;
+    Duration hold;
+    Optional<String> view;
+    Optional<Stamp> stamp;
+    Priority priority;
+    Optional<Date> date;
+    Optional<String> chain;
+    private final Put from;
+
+    Fields(Put from) {
+      this.from = from;
+      clear = from.clear;
+      expiry = from.expiry;
+      claim = from.claim;
+      hold = from.hold;
+      view = from.view;
+      stamp = from.stamp;
+      priority = from.priority;
+      date = from.date;
+      chain = from.chain;
+    }
+
+    Put build() {
+      return new Put(
+          from.group,
+          from.key,
+          from.payload,
+          clear,
+          expiry,
+          claim,
+          hold,
+          view,
+          stamp,
+          priority,
+          date,
+          chain);
+    }
   }
 }

@@ -3,6 +3,7 @@ package harrow.client;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 
 /**
  * A message, and how to send it.
@@ -15,6 +16,7 @@ import java.util.OptionalLong;
  * @param dateMs see {@link #dated}
  * @param countsVisitors see {@link #notCountingVisitors}
  * @param token see {@link #once}
+ * @param chain see {@link #inChain}
  */
 public record Send(
     String group,
@@ -26,7 +28,8 @@ public record Send(
     Optional<String> view,
     OptionalLong dateMs,
     boolean countsVisitors,
-    Optional<String> token) {
+    Optional<String> token,
+    Optional<String> chain) {
   /** Rejects negative settings. */
   public Send {
     if (hold.isNegative() || minMembers < 1 || resends < 0) {
@@ -34,35 +37,20 @@ public record Send(
     }
   }
 
-  /** A send for which every member counts. */
-  public Send(
-      String group,
-      Payload payload,
-      Duration hold,
-      int minMembers,
-      int resends,
-      Priority priority,
-      Optional<String> view,
-      OptionalLong dateMs) {
-    this(group, payload, hold, minMembers, resends, priority, view, dateMs, true, Optional.empty());
-  }
-
-  /** A send without a date. */
-  public Send(
-      String group,
-      Payload payload,
-      Duration hold,
-      int minMembers,
-      int resends,
-      Priority priority,
-      Optional<String> view) {
-    this(group, payload, hold, minMembers, resends, priority, view, OptionalLong.empty());
-  }
-
   /** Returns a send that is held for up to 30 s, goes to a view of any size, and is sent once. */
   public static Send of(String group, Payload payload) {
     return new Send(
-        group, payload, Duration.ofSeconds(30), 1, 0, Priority.NORMAL, Optional.empty());
+        group,
+        payload,
+        Duration.ofSeconds(30),
+        1,
+        0,
+        Priority.NORMAL,
+        Optional.empty(),
+        OptionalLong.empty(),
+        true,
+        Optional.empty(),
+        Optional.empty());
   }
 
   /** Returns a send of text, as {@link #of} does. */
@@ -72,22 +60,19 @@ public record Send(
 
   /** Returns this send with another limit on how long it is held. */
   public Send holdingFor(Duration hold) {
-    return new Send(
-        group, payload, hold, minMembers, resends, priority, view, dateMs, countsVisitors, token);
+    return with(it -> it.hold = hold);
   }
 
   /** Returns this send, held until the view has this many members, the sender included. */
   public Send toAtLeast(int members) {
-    return new Send(
-        group, payload, hold, members, resends, priority, view, dateMs, countsVisitors, token);
+    return with(it -> it.minMembers = members);
   }
 
   /**
    * Returns this send, for which others that are only passing do not make up {@link #toAtLeast}.
    */
   public Send notCountingVisitors() {
-    return new Send(
-        group, payload, hold, minMembers, resends, priority, view, dateMs, false, token);
+    return with(it -> it.countsVisitors = false);
   }
 
   /**
@@ -99,14 +84,12 @@ public record Send(
    * measured. journal/client-library.md explains the mark.
    */
   public Send resending(int times) {
-    return new Send(
-        group, payload, hold, minMembers, times, priority, view, dateMs, countsVisitors, token);
+    return with(it -> it.resends = times);
   }
 
   /** Returns this send with another priority. */
   public Send withPriority(Priority priority) {
-    return new Send(
-        group, payload, hold, minMembers, resends, priority, view, dateMs, countsVisitors, token);
+    return with(it -> it.priority = priority);
   }
 
   /**
@@ -119,17 +102,7 @@ public record Send(
 
   /** Returns this send, refused unless it goes out in the view with this id. It cannot be kept. */
   public Send onlyInView(String id) {
-    return new Send(
-        group,
-        payload,
-        hold,
-        minMembers,
-        resends,
-        priority,
-        Optional.of(id),
-        dateMs,
-        countsVisitors,
-        token);
+    return with(it -> it.view = Optional.of(id));
   }
 
   /**
@@ -137,17 +110,7 @@ public record Send(
    * on its own, however long the message has waited.
    */
   public Send dated(long atMs) {
-    return new Send(
-        group,
-        payload,
-        hold,
-        minMembers,
-        resends,
-        priority,
-        view,
-        OptionalLong.of(atMs),
-        countsVisitors,
-        token);
+    return with(it -> it.dateMs = OptionalLong.of(atMs));
   }
 
   /**
@@ -159,21 +122,70 @@ public record Send(
    * @param token up to 256 bytes that no other message of this device in the group has
    */
   public Send once(String token) {
-    return new Send(
-        group,
-        payload,
-        hold,
-        minMembers,
-        resends,
-        priority,
-        view,
-        dateMs,
-        countsVisitors,
-        Optional.of(token));
+    return with(it -> it.token = Optional.of(token));
+  }
+
+  /**
+   * Returns this send, which the node refuses if it has itself refused an earlier send or put in
+   * that chain, or its disk has left one in doubt. So none passes the second copy of another.
+   *
+   * @param name up to 64 bytes; take a new one after a failure
+   */
+  public Send inChain(String name) {
+    return with(it -> it.chain = Optional.of(name));
   }
 
   Send withPayload(Payload payload) {
-    return new Send(
-        group, payload, hold, minMembers, resends, priority, view, dateMs, countsVisitors, token);
+    return with(it -> it.payload = payload);
+  }
+
+  private Send with(Consumer<Fields> change) {
+    Fields fields = new Fields(this);
+    change.accept(fields);
+    return fields.build();
+  }
+
+  /** What the methods above may change. */
+  private static final class Fields {
+    Payload payload;
+    Duration hold;
+    int minMembers;
+    int resends;
+    Priority priority;
+    Optional<String> view;
+    OptionalLong dateMs;
+    boolean countsVisitors;
+    Optional<String> token;
+    Optional<String> chain;
+    private final Send from;
+
+    Fields(Send from) {
+      this.from = from;
+      payload = from.payload;
+      hold = from.hold;
+      minMembers = from.minMembers;
+      resends = from.resends;
+      priority = from.priority;
+      view = from.view;
+      dateMs = from.dateMs;
+      countsVisitors = from.countsVisitors;
+      token = from.token;
+      chain = from.chain;
+    }
+
+    Send build() {
+      return new Send(
+          from.group,
+          payload,
+          hold,
+          minMembers,
+          resends,
+          priority,
+          view,
+          dateMs,
+          countsVisitors,
+          token,
+          chain);
+    }
   }
 }

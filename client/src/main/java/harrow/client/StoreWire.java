@@ -22,6 +22,7 @@ final class StoreWire {
     put.stamp().ifPresent(stamp -> json.put("stamp", stamp.text()));
     put.date().ifPresent(date -> json.put("date_ms", date.atMs() - originMs));
     put.date().flatMap(Put.Date::after).ifPresent(stamp -> json.put("after", stamp.text()));
+    put.chain().ifPresent(name -> json.put("chain", name));
     put.claim().ifPresent(name -> json.put("claim", name));
     return content(json, put.clear(), put.expiry(), put.priority(), put.payload());
   }

@@ -27,50 +27,7 @@ public record Value(
     Optional<Duration> freshFor,
     boolean presumed,
     boolean unknown) {
-  /** One whose payload is known. */
-  public Value(
-      String group,
-      String key,
-      Stamp stamp,
-      String author,
-      boolean cleared,
-      Payload payload,
-      Optional<Duration> expiresIn,
-      Optional<String> revoked,
-      Optional<Duration> freshFor,
-      boolean presumed) {
-    this(
-        group, key, stamp, author, cleared, payload, expiresIn, revoked, freshFor, presumed, false);
-  }
-
-  /** One that is no presumed will. */
-  public Value(
-      String group,
-      String key,
-      Stamp stamp,
-      String author,
-      boolean cleared,
-      Payload payload,
-      Optional<Duration> expiresIn,
-      Optional<String> revoked,
-      Optional<Duration> freshFor) {
-    this(group, key, stamp, author, cleared, payload, expiresIn, revoked, freshFor, false);
-  }
-
-  /** One whose time left is exact. */
-  public Value(
-      String group,
-      String key,
-      Stamp stamp,
-      String author,
-      boolean cleared,
-      Payload payload,
-      Optional<Duration> expiresIn,
-      Optional<String> revoked) {
-    this(group, key, stamp, author, cleared, payload, expiresIn, revoked, expiresIn);
-  }
-
-  /** One that a client has put. */
+  /** One that a client has put, and whose time left is exact. */
   public Value(
       String group,
       String key,
@@ -79,6 +36,17 @@ public record Value(
       boolean cleared,
       Payload payload,
       Optional<Duration> expiresIn) {
-    this(group, key, stamp, author, cleared, payload, expiresIn, Optional.empty());
+    this(
+        group,
+        key,
+        stamp,
+        author,
+        cleared,
+        payload,
+        expiresIn,
+        Optional.empty(),
+        expiresIn,
+        false,
+        false);
   }
 }

@@ -34,6 +34,7 @@ final class Wire {
       json.put("count_passing", false);
     }
     send.view().ifPresent(view -> json.put("view", view));
+    send.chain().ifPresent(name -> json.put("chain", name));
     send.token().ifPresent(token -> json.put("once", token));
     send.dateMs().ifPresent(dateMs -> json.put("date_ms", dateMs - originMs));
     return withPayload(json, send.payload());

@@ -23,7 +23,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -327,16 +326,15 @@ public final class PubCommand implements Callable<Integer> {
       return;
     }
     Send send =
-        new Send(
-            group,
-            Payload.of(bytes),
-            holdLeft.isNegative() ? Duration.ZERO : holdLeft,
-            minMembers == null ? 1 : minMembers,
-            resend ? RESENDS : 0,
-            priority,
-            Optional.ofNullable(view));
+        Send.of(group, Payload.of(bytes))
+            .holdingFor(holdLeft.isNegative() ? Duration.ZERO : holdLeft)
+            .resending(resend ? RESENDS : 0)
+            .withPriority(priority);
+    if (view != null) {
+      send = send.onlyInView(view);
+    }
     if (minMembers != null) {
-      send = send.notCountingVisitors();
+      send = send.toAtLeast(minMembers).notCountingVisitors();
     }
     if (once != null) {
       send = send.once(line == 0 ? once : once + ":" + line);

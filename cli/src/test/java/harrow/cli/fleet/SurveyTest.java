@@ -239,7 +239,9 @@ class SurveyTest {
             new Payload.Text(text),
             Optional.of(Report.LIFETIME.minus(held)),
             Optional.empty(),
-            Optional.of(fresh));
+            Optional.of(fresh),
+            false,
+            false);
     at.onStore(0, new StoreEvent.Changed(value));
   }
 

@@ -151,8 +151,10 @@ final class GroupStore {
             long seen = seenUs;
             Backdating made = put.date() == null ? null : put.date().seenFrom(desk.nowUs());
             ticket =
-                desk.jobs.write(
+                desk.sends.write(
+                    desk.jobs,
                     group,
+                    send,
                     replica -> {
                       replica.onSeen(seen);
                       return put.again() instanceof Stamp stamp
@@ -246,7 +248,7 @@ final class GroupStore {
   }
 
   void keep(Session session, Send send, KeptRequest.Keep request) {
-    enqueue(session, send, kept.sends.keep(session, request));
+    enqueue(session, send, kept.sends.keep(session, send, request));
   }
 
   void upload(Session session, Send send, KeptRequest.Upload request) {

@@ -42,6 +42,7 @@ final class KeptSend implements StoreQueue.Write<Tokens.Sent> {
   private final StoreDesk desk;
   private final GroupKept kept;
   private final Session session;
+  private final Send admitted;
   private final KeptRequest.Keep request;
   private final Request.Send asked;
   private final String group;
@@ -55,7 +56,9 @@ final class KeptSend implements StoreQueue.Write<Tokens.Sent> {
   private boolean isLookingUp;
   private boolean isTokenKnown;
 
-  KeptSend(StoreDesk desk, GroupKept kept, Session session, KeptRequest.Keep request) {
+  KeptSend(
+      StoreDesk desk, GroupKept kept, Session session, Send admitted, KeptRequest.Keep request) {
+    this.admitted = admitted;
     this.desk = desk;
     this.kept = kept;
     this.session = session;
@@ -144,7 +147,9 @@ final class KeptSend implements StoreQueue.Write<Tokens.Sent> {
       readers = new Readers(open.view(), kept.followBelonging());
     }
     long ageUs = Math.max(0, desk.nowUs() / MS - sinceMs()) * MS;
-    ticket = desk.jobs.write(group, replica -> store(replica.kept(), objection, ageUs), done);
+    ticket =
+        desk.sends.write(
+            desk.jobs, group, admitted, replica -> store(replica.kept(), objection, ageUs), done);
   }
 
   private long sinceMs() {

@@ -55,8 +55,8 @@ final class KeptSends {
     this.kept = kept;
   }
 
-  StoreQueue.Write<Tokens.Sent> keep(Session session, KeptRequest.Keep request) {
-    return new KeptSend(desk, kept, session, request);
+  StoreQueue.Write<Tokens.Sent> keep(Session session, Send send, KeptRequest.Keep request) {
+    return new KeptSend(desk, kept, session, send, request);
   }
 
   /** A message is on the disk, and that send is to carry its live copy. */

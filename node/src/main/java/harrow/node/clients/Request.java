@@ -46,7 +46,7 @@ public sealed interface Request {
   /** Asks whether the device belongs to the group, and changes nothing. */
   record AskBelongs(String group, String ref) implements Request {}
 
-  /** An empty view stands for any. */
+  /** An empty view stands for any, and an empty chain for none. */
   record Send(
       String group,
       String ref,
@@ -56,7 +56,8 @@ public sealed interface Request {
       boolean countsVisitors,
       Priority priority,
       String view,
-      OptionalLong dateMs)
+      OptionalLong dateMs,
+      String chain)
       implements Request {
     public static final long DEFAULT_HOLD_MS = 30_000;
 
@@ -88,7 +89,7 @@ public sealed interface Request {
         Priority priority,
         String view,
         OptionalLong dateMs) {
-      this(group, ref, payload, holdMs, minMembers, true, priority, view, dateMs);
+      this(group, ref, payload, holdMs, minMembers, true, priority, view, dateMs, "");
     }
   }
 

@@ -36,6 +36,11 @@ public interface Store {
   interface Ticket {
     /** Returns whether it had not begun. If so it never will, and is answered as refused. */
     boolean cancel();
+
+    /** Whether it was refused or undone. Only the work of a later write may ask. */
+    default boolean hasFailed() {
+      return false;
+    }
   }
 
   /** Whether an earlier run may have stored anything. */

@@ -5,7 +5,6 @@ import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.station.Agenda.SECOND;
 import static java.util.stream.Collectors.toSet;
 
-import harrow.protocol.api.Event;
 import harrow.protocol.api.Priority;
 import harrow.protocol.api.Result;
 import harrow.protocol.api.Send;
@@ -458,7 +457,7 @@ final class StoreQueue {
   /** Only what is sure to take no effect is called refused. */
   private void fail(Entry entry, String reason, boolean inDoubt) {
     Result result = inDoubt ? Result.Unknown.onDisk(reason) : new Result.Refused(reason);
-    desk.sends.close(new Event.Outcome(group, entry.send.token(), result));
+    desk.sends.fail(group, entry.send, result);
   }
 
   private void leaveLane(Entry entry) {

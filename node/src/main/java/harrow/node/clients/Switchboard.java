@@ -352,6 +352,8 @@ public final class Switchboard {
           group, send, shutdown.hasBegun() ? STOPPING : "join " + group + " before sending to it");
     } else if (barTo(group) instanceof String bar) {
       sends.refuse(group, send, bar);
+    } else if (sends.isBehindAFailure(send)) {
+      sends.refuse(group, send, Chains.BROKEN);
     } else if (size > Payload.MAX_BYTES) {
       sends.refuse(
           group, send, "the payload is " + size + " bytes; the limit is " + Payload.MAX_BYTES);
@@ -366,6 +368,8 @@ public final class Switchboard {
   void dispatch(long nowUs, Session session, String group, Send send) {
     if (!(seats.get(group) instanceof Seat seat) || !seat.holds(session)) {
       sends.refuse(group, send, "left the group first");
+    } else if (sends.isBehindAFailure(send)) {
+      sends.refuse(group, send, Chains.BROKEN);
     } else if (seat.send(nowUs, store == null ? send : store.nameClaims(group, send))) {
       tendSoon();
     }

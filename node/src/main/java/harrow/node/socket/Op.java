@@ -18,10 +18,11 @@ enum Op {
   JOIN("group after_view after_seq first passing kept consumer after"),
   LEAVE("group"),
   SEND(
-      "group text data hold_ms min_members count_passing priority view date_ms"
+      "group text data hold_ms min_members count_passing priority view date_ms chain"
           + " keep_s key once upload name bytes sha256"),
   PUT(
-      "group key text data clear expiry_s claim stamp date_ms after hold_ms min_members priority view"),
+      "group key text data clear expiry_s claim stamp date_ms after"
+          + " hold_ms min_members priority view chain"),
   WATCH("group again"),
   CLAIM("group name text data key clear expiry_s priority even_unsaved"),
   RELEASE("group name fire"),

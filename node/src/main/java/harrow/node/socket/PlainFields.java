@@ -21,7 +21,17 @@ final class PlainFields {
 
   /** The most frequent come first. */
   private static final String[] NAMES = {
-    "op", "group", "ref", "text", "data", "hold_ms", "min_members", "priority", "view", "date_ms"
+    "op",
+    "group",
+    "ref",
+    "text",
+    "data",
+    "hold_ms",
+    "min_members",
+    "priority",
+    "view",
+    "date_ms",
+    "chain"
   };
 
   /** So many always fit an int. */

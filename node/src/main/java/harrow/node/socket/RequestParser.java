@@ -44,6 +44,7 @@ public final class RequestParser {
 
   private static final int MAX_REF_CHARS = 1024;
   private static final int MAX_VIEW_CHARS = 64;
+  private static final int MAX_CHAIN_BYTES = 64;
 
   /** A string, a whole number, or else the kind of value that was there. */
   private final Map<String, Object> fields = new HashMap<>();
@@ -214,7 +215,12 @@ public final class RequestParser {
         !fields.containsKey("count_passing") || flag("count_passing"),
         priority(),
         view(),
-        date());
+        date(),
+        chain());
+  }
+
+  String chain() {
+    return fields.containsKey("chain") ? label("chain", MAX_CHAIN_BYTES) : "";
   }
 
   OptionalLong date() {

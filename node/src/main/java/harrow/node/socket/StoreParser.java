@@ -28,8 +28,11 @@ record StoreParser(RequestParser line) {
             draft.payload(),
             holdMs,
             line.count("min_members", 0),
+            true,
             line.priority(),
-            line.view());
+            line.view(),
+            OptionalLong.empty(),
+            line.chain());
     return new StoreRequest.Put(send, draft, claim, stamp("stamp"), date());
   }
 

@@ -26,6 +26,7 @@ public final class Job<T> implements Store.Ticket {
   private LongSupplier waitedUs = () -> 0;
   private @Nullable T value;
   private @Nullable String refusal;
+  private boolean isUndone;
 
   public Job(boolean writes, Function<Replicas, T> work, Consumer<Store.Answer<T>> done) {
     this.writes = writes;
@@ -43,6 +44,11 @@ public final class Job<T> implements Store.Ticket {
   @Override
   public boolean cancel() {
     return !taken.getAndSet(true);
+  }
+
+  @Override
+  public boolean hasFailed() {
+    return refusal != null || isUndone;
   }
 
   /**
@@ -105,6 +111,7 @@ public final class Job<T> implements Store.Ticket {
   }
 
   private Consumer<Replicas.Outputs> answer(Optional<String> failure, boolean inDoubt) {
+    isUndone = failure.isPresent();
     Store.Answer<T> answer =
         refusal != null
             ? new Store.Answer<>(value, refusal, true)

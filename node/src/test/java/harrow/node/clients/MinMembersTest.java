@@ -62,6 +62,15 @@ class MinMembersTest {
   private static Request.Send toTwo(boolean countsVisitors) {
     Payload payload = new Payload(new byte[1], false);
     return new Request.Send(
-        GROUP, "r", payload, 30_000, 2, countsVisitors, Priority.NORMAL, "", OptionalLong.empty());
+        GROUP,
+        "r",
+        payload,
+        30_000,
+        2,
+        countsVisitors,
+        Priority.NORMAL,
+        "",
+        OptionalLong.empty(),
+        "");
   }
 }

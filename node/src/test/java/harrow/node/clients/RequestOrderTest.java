@@ -1,49 +1,22 @@
 package harrow.node.clients;
 
-import static harrow.node.clients.Pair.GROUP;
 import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.SECOND;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import harrow.crypto.Entropy;
 import harrow.node.socket.BadRequest;
-import harrow.node.socket.RequestParser;
-import harrow.node.store.InlineStore;
 import harrow.protocol.api.Result;
-import harrow.store.LiveRecord;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A client's requests take effect in its order, and one that waits in vain is told for what. */
-class RequestOrderTest {
+class RequestOrderTest extends AskedPair {
   private static final String FOR_THREE = "'op':'send','keep_s':60,'text':'x','min_members':3";
-
-  private final Pair net = new Pair();
-  @TempDir private Path directory;
-  @AutoClose private InlineStore anasDisk;
-  @AutoClose private InlineStore bosDisk;
-  private Pair.Client ana;
-  private Pair.Client bo;
-
-  @BeforeEach
-  void meet() {
-    anasDisk = useStore(net.ana, "ana");
-    bosDisk = useStore(net.bo, "bo");
-    ana = net.join(net.ana);
-    bo = net.join(net.bo);
-    ana.awaitMembers(2);
-    net.runFor(6 * SECOND);
-  }
 
   @ParameterizedTest
   @CsvSource({"normal, false", "normal, true", "urgent, false", "bulk, true"})
@@ -225,33 +198,5 @@ class RequestOrderTest {
     net.runFor(3 * SECOND);
 
     assertThat(results("put")).singleElement().isInstanceOf(Result.Stable.class);
-  }
-
-  private List<Result> results(String ref) {
-    return ana.all(Notice.Outcome.class).stream()
-        .filter(outcome -> outcome.ref().equals(ref))
-        .map(Notice.Outcome::result)
-        .toList();
-  }
-
-  private static List<String> heardBy(Pair.Client client) {
-    return client.all(Notice.Message.class).stream()
-        .map(notice -> notice.message().payload())
-        .map(sent -> sent.stored() ? LiveRecord.of(sent).record().draft().payload() : sent)
-        .map(payload -> new String(payload.bytes(), UTF_8))
-        .toList();
-  }
-
-  private void ask(String ref, String fields) throws BadRequest {
-    String line = "{'group':'%s','ref':'%s',%s}".formatted(GROUP, ref, fields);
-    byte[] bytes = line.replace('\'', '"').getBytes(UTF_8);
-    ana.ask(RequestParser.parse(bytes, 0, bytes.length));
-  }
-
-  private InlineStore useStore(Switchboard node, String name) {
-    var identity = net.identities.get(name);
-    var disk = new InlineStore(directory.resolve(name), identity, () -> net.nowUs);
-    node.useStore(disk, identity.authority(), Entropy.seeded(1));
-    return disk;
   }
 }
