@@ -9,7 +9,7 @@
 **Fix.** Each watch waits for a barrier of its own (`ReadBarriers`), so a watch that begins just after any change of view takes an echo longer. A watch that had caught up before the heal is told the new values as they come.
 
 **The bridge** has one watch for its whole run, so it went on giving a new subscription the old value first. Now the first subscription after a `merge` gap has it ask the node again, and `Heal` holds that group's retained messages back until the answer, or for a minute. A second watch would have cost a whole snapshot, so `watch` has `again`.
-The SUBACK and live messages do not wait, as at a start: holding those would hide alerts just after a heal. The cost is that a value which comes during the wait is heard twice, as news and then as retained.
+The SUBACK and live messages do not wait, as at a start: holding those would hide alerts just after a heal.
 
 **TAK** does not wait, by design. Its clients cannot ask once and leave: each follows the map for as long as it is connected, so a new one shows what all the others show, and is corrected with them. Waiting would give it an empty map.
 

@@ -8,6 +8,6 @@
 
 **Fix.** Each held subscription also has a deadline of its own, a minute after it was made. One that joins a wait which is under way still ends with it, and so sooner. The cost is that a subscription behind two heals can get an old value first, as any can after its minute.
 
-**Left.** A held subscription hears each of the other side's values twice, as news and then as retained. To leave the second out, the bridge would have to remember what each had heard, and the client would lose the retain flag.
+**What that left.** A held subscription heard each of the other side's values twice, as news and then as retained. So did one that waited for a starting node. No set of what each has heard is needed: the bridge numbers its news, a value keeps its number, and a filter keeps the count at its making. What was news since then is left out. Such a value has no retain flag, as at any broker that gets it after the SUBSCRIBE. A reconnection forgets the counts, since nothing of QoS 0 is kept for a client that is away.
 
-**Test.** `RetainedTest.aSubscriptionBehindAnotherHealsWaitCountsItsMinuteFromWhenItWasMade`.
+**Test.** `RetainedTest.aSubscriptionBehindAnotherHealsWaitCountsItsMinuteFromWhenItWasMade`, `aSubscriptionThatWaitsGetsEachValueOnce` and the one after it.

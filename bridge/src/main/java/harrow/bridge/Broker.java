@@ -176,6 +176,11 @@ final class Broker {
         .toList();
   }
 
+  /** See {@link Deliveries#valuesTold}. */
+  long valuesTold() {
+    return deliveries.valuesTold();
+  }
+
   void on(Event event) {
     switch (event) {
       case Event.Message message -> deliveries.onMessage(message);

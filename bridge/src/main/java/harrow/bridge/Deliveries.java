@@ -28,6 +28,7 @@ final class Deliveries {
   private final Map<String, Heal> heals = new TreeMap<>();
   private final Repeats repeats = new Repeats();
   private final Duplicates duplicates = new Duplicates();
+  private long valuesTold;
   private long sweepAtMs = Long.MIN_VALUE;
 
   Deliveries(
@@ -53,7 +54,7 @@ final class Deliveries {
           && Topics.needs(filter, group)
           && mirror.hasCaughtUp()
           && heal.holds(session, filter, clock.getAsLong()))) {
-        now.addAll(mirror.matching(filter));
+        now.addAll(mirror.matching(filter, Long.MAX_VALUE));
       }
     });
     return now.stream();
@@ -71,7 +72,23 @@ final class Deliveries {
             sessions::contains,
             (session, filters) ->
                 session.offerRetained(filter ->
-                    filters.contains(filter) ? mirror(group).matching(filter) : List.of())));
+                    filters.contains(filter) ? unheard(group, session, filter) : List.of())));
+  }
+
+  /** A subscription that had to wait has heard some values as news, and gets none of them twice. */
+  private List<Publication> unheard(String group, Session session, String filter) {
+    return mirror(group).matching(filter, session.subscriptions.toldBefore(filter));
+  }
+
+  /** How many retained messages subscribers have been offered as news. */
+  long valuesTold() {
+    return valuesTold;
+  }
+
+  private long tell(Publication value) {
+    long number = ++valuesTold;
+    sessions.offer(value);
+    return number;
   }
 
   void onMessage(Event.Message message) {
@@ -148,7 +165,7 @@ final class Deliveries {
 
   private void catchUp(String group) {
     if (mirror(group).catchUp(lanes.undeliveredValues())) {
-      sessions.all().forEach(session -> session.offerRetained(mirror(group)::matching));
+      sessions.all().forEach(session -> session.offerRetained(filter -> unheard(group, session, filter)));
     } else if (heals.get(group) instanceof Heal heal) {
       heal.onAnswer(clock.getAsLong() + (mirror(group).holdsAnyBack() ? Mirror.LIVE_WITHIN_MS : 0));
       serveHeld();
@@ -171,6 +188,6 @@ final class Deliveries {
   }
 
   private Mirror mirror(String group) {
-    return mirrors.computeIfAbsent(group, _ -> new Mirror(clock, sessions::offer, standing));
+    return mirrors.computeIfAbsent(group, _ -> new Mirror(clock, this::tell, standing));
   }
 }

@@ -12,7 +12,7 @@ import java.util.NavigableMap;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +35,18 @@ final class Mirror {
   private static final int MOST_CLEARINGS = 65_536;
 
   /** Its publication has no body if the topic was cleared, or if the value came expired. */
-  private record Version(Stamp stamp, Dated dated) {
+  private static final class Version {
+    final Stamp stamp;
+    final Dated dated;
+
+    /** Its number among the values that subscribers were offered as news, or 0. */
+    long told;
+
+    Version(Stamp stamp, Dated dated) {
+      this.stamp = stamp;
+      this.dated = dated;
+    }
+
     String topic() {
       return dated.publication().topic();
     }
@@ -43,8 +54,10 @@ final class Mirror {
 
   private record Early(Version version, long dueMs) {}
 
+  private static final Comparator<Version> OLDEST_FIRST = Comparator.comparing(it -> it.stamp);
+
   private final LongSupplier clock;
-  private final Consumer<Publication> subscribers;
+  private final ToLongFunction<Publication> subscribers;
   private final StandingValues standing;
 
   /** The store's own limits bound these two. */
@@ -54,7 +67,10 @@ final class Mirror {
   private final SequencedMap<String, Version> clearings = new LinkedHashMap<>();
   private boolean caughtUp;
 
-  Mirror(LongSupplier clock, Consumer<Publication> subscribers, StandingValues standing) {
+  /**
+   * @param subscribers takes news, and returns its number
+   */
+  Mirror(LongSupplier clock, ToLongFunction<Publication> subscribers, StandingValues standing) {
     this.standing = standing;
     this.clock = clock;
     this.subscribers = subscribers;
@@ -65,13 +81,17 @@ final class Mirror {
     return Topics.isName(value.key()) && Topics.firstLevel(value.key()).equals(value.group());
   }
 
-  /** Returns the values oldest first, but none while the node's disk may be stale. */
-  List<Publication> matching(String filter) {
+  /**
+   * Returns the values oldest first, but none while the node's disk may be stale.
+   *
+   * @param toldBy those that were news under a higher number are left out
+   */
+  List<Publication> matching(String filter, long toldBy) {
     long nowMs = clock.getAsLong();
     return Topics.select(values, filter)
-        .filter(_ -> caughtUp)
-        .sorted(Comparator.comparing(Version::stamp))
-        .flatMap(version -> version.dated().at(nowMs).stream())
+        .filter(version -> caughtUp && version.told <= toldBy)
+        .sorted(OLDEST_FIRST)
+        .flatMap(version -> version.dated.at(nowMs).stream())
         .toList();
   }
 
@@ -121,27 +141,27 @@ final class Mirror {
       early.computeIfPresent(
           value.key(),
           (_, ahead) ->
-              beats(ahead.version().stamp(), version)
+              beats(ahead.version().stamp, version)
                   ? new Early(ahead.version(), clock.getAsLong() + LIVE_WITHIN_MS)
                   : null);
       if (!expired) {
-        subscribers.accept(now(version));
+        version.told = tell(now(version));
       }
     } else if (!expired
-        && !value.stamp().equals(winner.stamp())
+        && !value.stamp().equals(winner.stamp)
         && (fromHere || publication.qos() > 0)) {
-      subscribers.accept(now(version));
-      subscribers.accept(now(winner).withoutOrigin());
+      tell(now(version));
+      winner.told = tell(now(winner).withoutOrigin());
     }
   }
 
   /** The value's author has been revoked. */
   void onDropped(String topic, Stamp stamp) {
-    early.computeIfPresent(topic, (_, each) -> each.version().stamp().equals(stamp) ? null : each);
-    if (current(topic) instanceof Version version && version.stamp().equals(stamp)) {
+    early.computeIfPresent(topic, (_, each) -> each.version().stamp.equals(stamp) ? null : each);
+    if (current(topic) instanceof Version version && version.stamp.equals(stamp)) {
       clearings.remove(topic);
       if (values.remove(topic) != null) {
-        subscribers.accept(version.dated().publication().asClearing());
+        tell(version.dated.publication().asClearing());
       }
     }
   }
@@ -162,7 +182,7 @@ final class Mirror {
         early.values().stream()
             .filter(each -> each.dueMs() <= dueByMs && !awaited.contains(each.version().topic()))
             .map(Early::version)
-            .sorted(Comparator.comparing(Version::stamp))
+            .sorted(OLDEST_FIRST)
             .toList();
     for (Version version : due) {
       boolean isNews = values.containsKey(version.topic()) || (caughtUp && !now(version).isEmpty());
@@ -170,10 +190,10 @@ final class Mirror {
       early.remove(version.topic());
       keep(version);
       if (isNews) {
-        subscribers.accept(now(version));
+        version.told = tell(now(version));
       } else if (stood && now(version).isEmpty()) {
         // It is for stored sessions, whose clients may be away.
-        subscribers.accept(now(version).atLeastOnce());
+        tell(now(version).atLeastOnce());
       }
     }
   }
@@ -183,18 +203,22 @@ final class Mirror {
     values.values().stream()
         .filter(version -> now(version).isEmpty())
         .toList()
-        .forEach(version -> keep(new Version(version.stamp(), new Dated(now(version), 0))));
+        .forEach(version -> keep(new Version(version.stamp, new Dated(now(version), 0))));
+  }
+
+  private long tell(Publication news) {
+    return subscribers.applyAsLong(news);
   }
 
   private Publication now(Version version) {
     return version
         .dated()
         .at(clock.getAsLong())
-        .orElseGet(version.dated().publication()::asClearing);
+        .orElseGet(version.dated.publication()::asClearing);
   }
 
   private static boolean beats(Stamp stamp, @Nullable Version other) {
-    return other == null || stamp.isAfter(other.stamp());
+    return other == null || stamp.isAfter(other.stamp);
   }
 
   private @Nullable Version current(String topic) {
@@ -202,8 +226,8 @@ final class Mirror {
   }
 
   private void keep(Version version) {
-    standing.note(version.dated().publication());
-    if (version.dated().publication().isEmpty()) {
+    standing.note(version.dated.publication());
+    if (version.dated.publication().isEmpty()) {
       values.remove(version.topic());
       clearings.putLast(version.topic(), version);
       if (clearings.size() > MOST_CLEARINGS) {

@@ -76,6 +76,7 @@ final class Session {
       open.clear();
       inbox.forgetPacketIds();
     }
+    subscriptions.onReconnected();
     whole = !deaf;
     graceBytes = inbox.isBehind() ? inbox.acknowledgedBytes() + Inbox.MOST_BYTES / 2 : 0;
     return present;

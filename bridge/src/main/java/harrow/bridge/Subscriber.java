@@ -123,6 +123,7 @@ final class Subscriber {
             MqttMessageIdVariableHeader.from(packetId),
             new MqttSubAckPayload(codes)));
     for (MqttTopicSubscription one : toCatchUp) {
+      session.subscriptions.noteMade(one.topicFilter(), broker.valuesTold());
       session.sendRetained(broker.retained(session, one.topicFilter()), one.option().qos().value());
     }
   }

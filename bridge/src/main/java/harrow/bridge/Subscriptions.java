@@ -2,6 +2,7 @@ package harrow.bridge;
 
 import io.netty.handler.codec.mqtt.MqttSubscriptionOption;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,10 @@ final class Subscriptions {
 
   private final Map<String, MqttSubscriptionOption> exact = new LinkedHashMap<>();
   private final Map<String, MqttSubscriptionOption> wildcards = new LinkedHashMap<>();
+
+  /** For each filter that this connection has made, how many values had been told by then. */
+  private final Map<String, Long> toldBefore = new HashMap<>();
+
   private long bytes;
   private long revision;
 
@@ -40,9 +45,24 @@ final class Subscriptions {
 
   boolean remove(String filter) {
     boolean had = tableOf(filter).remove(filter) != null;
+    toldBefore.remove(filter);
     bytes -= had ? filter.length() : 0;
     revision++;
     return had;
+  }
+
+  void noteMade(String filter, long valuesTold) {
+    toldBefore.put(filter, valuesTold);
+  }
+
+  /** The filter has been offered every value that was told after so many. */
+  long toldBefore(String filter) {
+    return toldBefore.getOrDefault(filter, Long.MAX_VALUE);
+  }
+
+  /** Nothing of QoS 0 was kept for the client while it was away. */
+  void onReconnected() {
+    toldBefore.clear();
   }
 
   /** Grows with every change. */

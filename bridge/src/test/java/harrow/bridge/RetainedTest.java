@@ -205,7 +205,7 @@ class RetainedTest extends Rig {
     broker.on(new StoreEvent.CaughtUp("g"));
     pass(Mirror.LIVE_WITHIN_MS);
 
-    assertThat(heard()).isEqualTo(publish("g/x", "fresh") + retained("fresh"));
+    assertThat(heard()).isEqualTo(publish("g/x", "fresh"));
     assertThat(connect(CONNECT_3 + subscribe("g/#"))).endsWith(retained("fresh"));
     assertThat(catchUps).isOne();
   }
@@ -261,12 +261,45 @@ class RetainedTest extends Rig {
     assertThat(heard()).isEmpty();
   }
 
+  /** B2714. */
+  @Test
+  void aSubscriptionThatWaitsGetsEachValueOnce() {
+    live(value("g/old", 1, "ours", 1, -1));
+    heal();
+    connect(CONNECT_3 + subscribe("g/+"));
+    var first = channel;
+    stored(value("g/far", 2, "theirs", 1, -1));
+    live(value("g/new", 3, "alarm", 1, -1));
+    pass(Mirror.LIVE_WITHIN_MS);
+    connect(ANONYMOUS + subscribe("g/+"));
+    broker.on(new StoreEvent.CaughtUp("g"));
+
+    assertThat(heard(first))
+        .isEqualTo(publish("g/new", "alarm") + publish("g/far", "theirs") + retained("g/old", "ours"));
+    assertThat(heard())
+        .isEqualTo(retained("g/old", "ours") + retained("g/far", "theirs") + retained("g/new", "alarm"));
+  }
+
+  @Test
+  void soDoesOneThatWaitsForItsNodeToCatchUp() {
+    loseTheNode();
+    regainTheNode();
+    connect(CONNECT_3 + subscribe("g/#"));
+    live(value(1, "4.2"));
+    broker.on(new StoreEvent.CaughtUp("g"));
+    assertHeard("4.2");
+  }
+
   private void heal() {
     broker.on(new Event.Gap("g", "v", "merge", List.of("b")));
   }
 
+  private static String retained(String topic, String body) {
+    return packet("31", string(topic) + hex(body));
+  }
+
   private static String retained(String body) {
-    return packet("31", string("g/x") + hex(body));
+    return retained("g/x", body);
   }
 
   @Test
