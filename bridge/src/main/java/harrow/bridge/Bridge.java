@@ -99,7 +99,14 @@ public final class Bridge implements AutoCloseable {
             event -> pass(() -> onFollowed(event)));
     NettyLog.sendTo(log);
 
-    broker = new Broker(log, groups, Uptime::nowMs, settings.local(), new Spare(Spare.MOST_BYTES));
+    broker =
+        new Broker(
+            log,
+            groups,
+            Uptime::nowMs,
+            settings.local(),
+            new Spare(Spare.MOST_BYTES),
+            RetainedRoom.ofThisProcess());
     eventRoom.release(MOST_EVENTS_QUEUED);
     autosave = restore(settings.state());
     var _ =

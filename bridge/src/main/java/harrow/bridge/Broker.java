@@ -46,14 +46,22 @@ final class Broker {
   private long giveUpAtMs = Long.MAX_VALUE;
 
   /** The clock counts milliseconds from any start, and neither stops nor runs backwards. */
-  Broker(Consumer<String> log, Groups groups, LongSupplier clock, LocalTopics local, Spare spare) {
+  Broker(
+      Consumer<String> log,
+      Groups groups,
+      LongSupplier clock,
+      LocalTopics local,
+      Spare spare,
+      RetainedRoom room) {
     this.log = log;
     this.clock = clock;
     this.local = local;
     this.spare = spare;
     this.lanes = new Lanes(groups, clock, this::passOnOwn);
     this.wills = new Wills(this, groups);
-    this.deliveries = new Deliveries(lanes, sessions, local, standing, clock, this::log);
+    this.deliveries =
+        new Deliveries(
+            lanes, sessions, local, standing, room, group -> onFull(group, room), clock, this::log);
     this.cursors = new KeptCursors(groups, lanes, sessions);
     this.used = new Rejoins(groups, lanes, cursors, this::log);
     this.refill = new Refill(groups, sessions, clock);
@@ -149,6 +157,10 @@ final class Broker {
     String group = publication.group();
     if (group.startsWith("$")) {
       return notAGroup();
+    }
+    Verdict room = kind == Outgoing.Kind.WILL ? Verdict.SUCCESS : deliveries.checkRoom(publication);
+    if (!room.succeeded()) {
+      return CompletableFuture.completedFuture(room);
     }
     Outgoing outgoing =
         new Outgoing(
@@ -261,6 +273,11 @@ final class Broker {
       }
     }
     var _ = publishHere(Notices.gap(gap));
+  }
+
+  private void onFull(String group, RetainedRoom room) {
+    log("new subscriptions will lack some values of " + group + ": " + room.whyFull());
+    onGap(new Event.Gap(group, "", Deliveries.FULL, List.of()));
   }
 
   /** A view is withdrawn for as long as the node cannot say whether it still stands. */

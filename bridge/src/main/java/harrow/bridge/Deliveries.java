@@ -6,6 +6,7 @@ import harrow.client.Repeats;
 import harrow.client.Stamp;
 import harrow.client.StoreEvent;
 import harrow.client.Value;
+import io.netty.handler.codec.mqtt.MqttReasonCodes.PubAck;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -16,12 +17,17 @@ import java.util.stream.Stream;
 
 /** Turns what the groups deliver, and what their stores hold, into publications for subscribers. */
 final class Deliveries {
+  /** The reason of a gap. */
+  static final String FULL = "memory";
+
   private static final long SWEEP_MS = 60_000;
 
   private final Lanes lanes;
   private final Sessions sessions;
   private final LocalTopics local;
   private final StandingValues standing;
+  private final RetainedRoom room;
+  private final Consumer<String> whenFull;
   private final LongSupplier clock;
   private final Consumer<String> log;
   private final Map<String, Mirror> mirrors = new TreeMap<>();
@@ -31,13 +37,20 @@ final class Deliveries {
   private long valuesTold;
   private long sweepAtMs = Long.MIN_VALUE;
 
+  /**
+   * @param whenFull is told of a group whose retained messages no longer all fit
+   */
   Deliveries(
       Lanes lanes,
       Sessions sessions,
       LocalTopics local,
       StandingValues standing,
+      RetainedRoom room,
+      Consumer<String> whenFull,
       LongSupplier clock,
       Consumer<String> log) {
+    this.room = room;
+    this.whenFull = whenFull;
     this.local = local;
     this.standing = standing;
     this.lanes = lanes;
@@ -50,6 +63,9 @@ final class Deliveries {
   Stream<Publication> retainedFor(Session session, String filter) {
     List<Publication> now = new ArrayList<>();
     mirrors.forEach((group, mirror) -> {
+      if (!mirror.isWhole() && Topics.needs(filter, group)) {
+        session.inbox.noteGap(group, FULL);
+      }
       if (!(heals.get(group) instanceof Heal heal
           && Topics.needs(filter, group)
           && mirror.hasCaughtUp()
@@ -58,6 +74,17 @@ final class Deliveries {
       }
     });
     return now.stream();
+  }
+
+  /** Says whether the bridge could hold that publication, if it is to be retained. */
+  Verdict checkRoom(Publication publication) {
+    return !publication.retain()
+            || publication.isEmpty()
+            || (mirrors.get(publication.group()) instanceof Mirror mirror
+                ? mirror.hasRoomFor(publication)
+                : room.wouldTake(publication, null))
+        ? Verdict.SUCCESS
+        : new Verdict(PubAck.QUOTA_EXCEEDED, room.whyFull());
   }
 
   /** Members have come from another side, whose values the node has yet to fetch. */
@@ -165,7 +192,9 @@ final class Deliveries {
 
   private void catchUp(String group) {
     if (mirror(group).catchUp(lanes.undeliveredValues())) {
-      sessions.all().forEach(session -> session.offerRetained(filter -> unheard(group, session, filter)));
+      sessions
+          .all()
+          .forEach(session -> session.offerRetained(filter -> unheard(group, session, filter)));
     } else if (heals.get(group) instanceof Heal heal) {
       heal.onAnswer(clock.getAsLong() + (mirror(group).holdsAnyBack() ? Mirror.LIVE_WITHIN_MS : 0));
       serveHeld();
@@ -174,7 +203,9 @@ final class Deliveries {
 
   /** The node tells every value again when the group is next joined. */
   void onLeft(String group) {
-    mirrors.remove(group);
+    if (mirrors.remove(group) instanceof Mirror mirror) {
+      mirror.close();
+    }
     heals.remove(group);
   }
 
@@ -188,6 +219,7 @@ final class Deliveries {
   }
 
   private Mirror mirror(String group) {
-    return mirrors.computeIfAbsent(group, _ -> new Mirror(clock, this::tell, standing));
+    return mirrors.computeIfAbsent(
+        group, _ -> new Mirror(clock, this::tell, standing, room, () -> whenFull.accept(group)));
   }
 }

@@ -12,9 +12,11 @@ import java.util.NavigableMap;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.ToLongFunction;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,8 +49,12 @@ final class Mirror {
       this.dated = dated;
     }
 
+    Publication publication() {
+      return dated.publication();
+    }
+
     String topic() {
-      return dated.publication().topic();
+      return publication().topic();
     }
   }
 
@@ -59,18 +65,29 @@ final class Mirror {
   private final LongSupplier clock;
   private final ToLongFunction<Publication> subscribers;
   private final StandingValues standing;
+  private final RetainedRoom room;
+  private final Runnable whenFull;
 
-  /** The store's own limits bound these two. */
+  /** The room bounds these three. */
   private final NavigableMap<String, Version> values = new TreeMap<>();
 
   private final Map<String, Early> early = new HashMap<>();
   private final SequencedMap<String, Version> clearings = new LinkedHashMap<>();
   private boolean caughtUp;
+  private boolean isWhole = true;
 
   /**
    * @param subscribers takes news, and returns its number
+   * @param whenFull is told once that a value has found no room
    */
-  Mirror(LongSupplier clock, ToLongFunction<Publication> subscribers, StandingValues standing) {
+  Mirror(
+      LongSupplier clock,
+      ToLongFunction<Publication> subscribers,
+      StandingValues standing,
+      RetainedRoom room,
+      Runnable whenFull) {
+    this.room = room;
+    this.whenFull = whenFull;
     this.standing = standing;
     this.clock = clock;
     this.subscribers = subscribers;
@@ -112,21 +129,34 @@ final class Mirror {
     return caughtUp;
   }
 
+  /** Whether it has had room for every value. */
+  boolean isWhole() {
+    return isWhole;
+  }
+
+  boolean hasRoomFor(Publication value) {
+    return room.wouldTake(value, valueOf(value.topic()));
+  }
+
   /** Whether some values wait for the live messages that may lead up to them. */
   boolean holdsAnyBack() {
     return !early.isEmpty();
   }
 
   void onStored(Value value) {
-    if (!beats(value.stamp(), current(value.key()))) {
+    Early ahead = early.get(value.key());
+    if (!beats(value.stamp(), current(value.key()))
+        || (ahead != null && !beats(value.stamp(), ahead.version()))) {
       return;
     }
     Version version = version(value, Envelope.unwrap(value).publication());
-
-    early.merge(
-        value.key(),
-        new Early(version, clock.getAsLong() + LIVE_WITHIN_MS),
-        (old, _) -> beats(value.stamp(), old.version()) ? new Early(version, old.dueMs()) : old);
+    forgetEarly(value.key());
+    if (admit(version) instanceof Version held) {
+      long dueMs = ahead == null ? clock.getAsLong() + LIVE_WITHIN_MS : ahead.dueMs();
+      early.put(value.key(), new Early(held, dueMs));
+    } else {
+      announce(version, this::goWithout);
+    }
   }
 
   /**
@@ -137,15 +167,14 @@ final class Mirror {
     Version winner = current(value.key());
     boolean expired = value.expiresIn().filter(Duration::isZero).isPresent();
     if (winner == null || beats(value.stamp(), winner)) {
-      keep(version);
-      early.computeIfPresent(
-          value.key(),
-          (_, ahead) ->
-              beats(ahead.version().stamp, version)
-                  ? new Early(ahead.version(), clock.getAsLong() + LIVE_WITHIN_MS)
-                  : null);
+      if (early.get(value.key()) instanceof Early ahead && beats(ahead.version().stamp, version)) {
+        early.put(value.key(), new Early(ahead.version(), clock.getAsLong() + LIVE_WITHIN_MS));
+      } else {
+        forgetEarly(value.key());
+      }
+      Version held = admitAndKeep(version);
       if (!expired) {
-        version.told = tell(now(version));
+        held.told = tell(now(version));
       }
     } else if (!expired
         && !value.stamp().equals(winner.stamp)
@@ -157,11 +186,13 @@ final class Mirror {
 
   /** The value's author has been revoked. */
   void onDropped(String topic, Stamp stamp) {
-    early.computeIfPresent(topic, (_, each) -> each.version().stamp.equals(stamp) ? null : each);
+    if (early.get(topic) instanceof Early ahead && ahead.version().stamp.equals(stamp)) {
+      forgetEarly(topic);
+    }
     if (current(topic) instanceof Version version && version.stamp.equals(stamp)) {
-      clearings.remove(topic);
-      if (values.remove(topic) != null) {
-        tell(version.dated.publication().asClearing());
+      forget(topic);
+      if (!version.publication().isEmpty()) {
+        tell(version.publication().asClearing());
       }
     }
   }
@@ -185,16 +216,21 @@ final class Mirror {
             .sorted(OLDEST_FIRST)
             .toList();
     for (Version version : due) {
-      boolean isNews = values.containsKey(version.topic()) || (caughtUp && !now(version).isEmpty());
-      boolean stood = standing.has(version.topic());
       early.remove(version.topic());
-      keep(version);
-      if (isNews) {
-        version.told = tell(now(version));
-      } else if (stood && now(version).isEmpty()) {
-        // It is for stored sessions, whose clients may be away.
-        tell(now(version).atLeastOnce());
-      }
+      announce(version, this::keep);
+    }
+  }
+
+  private void announce(Version version, Consumer<Version> take) {
+    boolean isNews =
+        values.containsKey(version.topic()) || (caughtUp && !(isWhole && now(version).isEmpty()));
+    boolean stood = standing.has(version.topic());
+    take.accept(version);
+    if (isNews) {
+      version.told = tell(now(version));
+    } else if (stood && now(version).isEmpty()) {
+      // It is for stored sessions, whose clients may be away.
+      tell(now(version).atLeastOnce());
     }
   }
 
@@ -203,7 +239,17 @@ final class Mirror {
     values.values().stream()
         .filter(version -> now(version).isEmpty())
         .toList()
-        .forEach(version -> keep(new Version(version.stamp, new Dated(now(version), 0))));
+        .forEach(version -> admitAndKeep(new Version(version.stamp, new Dated(now(version), 0))));
+  }
+
+  /** Gives all its room back. */
+  void close() {
+    Stream.of(
+            values.values().stream(),
+            clearings.values().stream(),
+            early.values().stream().map(Early::version))
+        .flatMap(all -> all)
+        .forEach(this::release);
   }
 
   private long tell(Publication news) {
@@ -211,10 +257,7 @@ final class Mirror {
   }
 
   private Publication now(Version version) {
-    return version
-        .dated()
-        .at(clock.getAsLong())
-        .orElseGet(version.dated.publication()::asClearing);
+    return version.dated.at(clock.getAsLong()).orElseGet(version.publication()::asClearing);
   }
 
   private static boolean beats(Stamp stamp, @Nullable Version other) {
@@ -225,17 +268,63 @@ final class Mirror {
     return values.containsKey(topic) ? values.get(topic) : clearings.get(topic);
   }
 
-  private void keep(Version version) {
-    standing.note(version.dated.publication());
-    if (version.dated.publication().isEmpty()) {
-      values.remove(version.topic());
-      clearings.putLast(version.topic(), version);
-      if (clearings.size() > MOST_CLEARINGS) {
-        clearings.pollFirstEntry();
-      }
-    } else {
-      clearings.remove(version.topic());
-      values.put(version.topic(), version);
+  private @Nullable Publication valueOf(String topic) {
+    return values.get(topic) instanceof Version held ? held.publication() : null;
+  }
+
+  /** Returns it as it is to be held, or null if there is no room. */
+  private @Nullable Version admit(Version version) {
+    return room.take(version.publication(), valueOf(version.topic()))
+        .map(held -> new Version(version.stamp, new Dated(held, version.dated.sinceMs())))
+        .orElse(null);
+  }
+
+  private Version admitAndKeep(Version version) {
+    if (admit(version) instanceof Version held) {
+      keep(held);
+      return held;
+    }
+    goWithout(version);
+    return version;
+  }
+
+  private void keep(Version held) {
+    forget(held.topic());
+    standing.note(held.publication());
+    if (!held.publication().isEmpty()) {
+      values.put(held.topic(), held);
+      return;
+    }
+    clearings.putLast(held.topic(), held);
+    if (clearings.size() > MOST_CLEARINGS) {
+      release(clearings.pollFirstEntry().getValue());
+    }
+  }
+
+  /** It has found no room, and the value that it replaces must not be served in its place. */
+  private void goWithout(Version version) {
+    forget(version.topic());
+    standing.note(version.publication().asClearing());
+    if (isWhole && !version.publication().isEmpty()) {
+      isWhole = false;
+      whenFull.run();
+    }
+  }
+
+  private void forget(String topic) {
+    release(values.remove(topic));
+    release(clearings.remove(topic));
+  }
+
+  private void forgetEarly(String topic) {
+    if (early.remove(topic) instanceof Early ahead) {
+      release(ahead.version());
+    }
+  }
+
+  private void release(@Nullable Version held) {
+    if (held != null) {
+      room.release(held.publication());
     }
   }
 

@@ -18,12 +18,26 @@ import java.util.Set;
  * @param origin the publisher's bridge and client id if it asked not to hear itself, or else empty
  */
 record Publication(
-    String topic, byte[] body, int qos, boolean retain, MqttProperties properties, String origin) {
+    String topic, Body content, int qos, boolean retain, MqttProperties properties, String origin) {
   private static final long MOST_EXPIRY_S = 0xFFFF_FFFFL;
   private static final String UNPROVED = "harrow-unproved";
   private static final String MAY_HAVE_EXPIRED = "harrow-may-have-expired";
   private static final String PRESUMED = "harrow-presumed";
   private static final Set<String> MARKS = Set.of(UNPROVED, MAY_HAVE_EXPIRED, PRESUMED);
+
+  Publication(
+      String topic,
+      byte[] body,
+      int qos,
+      boolean retain,
+      MqttProperties properties,
+      String origin) {
+    this(topic, new Body.InHeap(body), qos, retain, properties, origin);
+  }
+
+  byte[] body() {
+    return content.bytes();
+  }
 
   String group() {
     return Topics.firstLevel(topic);
@@ -31,28 +45,32 @@ record Publication(
 
   /** A retained publication that is empty clears its topic. */
   boolean isEmpty() {
-    return body.length == 0;
+    return content.length() == 0;
   }
 
   /** Returns the message that tells subscribers that its topic has no value any more. */
   Publication asClearing() {
-    return new Publication(topic, new byte[0], qos, true, MqttProperties.NO_PROPERTIES, "");
+    return new Publication(topic, Body.EMPTY, qos, true, MqttProperties.NO_PROPERTIES, "");
   }
 
   Publication retained(boolean flag) {
-    return new Publication(topic, body, qos, flag, properties, origin);
+    return new Publication(topic, content, qos, flag, properties, origin);
   }
 
   Publication atLeastOnce() {
-    return new Publication(topic, body, Math.max(1, qos), retain, properties, origin);
+    return new Publication(topic, content, Math.max(1, qos), retain, properties, origin);
   }
 
   Publication withoutBody() {
-    return new Publication(topic, new byte[0], qos, retain, properties, origin);
+    return withContent(Body.EMPTY);
+  }
+
+  Publication withContent(Body other) {
+    return new Publication(topic, other, qos, retain, properties, origin);
   }
 
   Publication withoutOrigin() {
-    return new Publication(topic, body, qos, retain, properties, "");
+    return new Publication(topic, content, qos, retain, properties, "");
   }
 
   /** Marks it with the name that it came under, unless that is proved. */
@@ -82,7 +100,7 @@ record Publication(
         rest.add(property);
       }
     }
-    return new Publication(topic, body, qos, retain, rest, origin);
+    return new Publication(topic, content, qos, retain, rest, origin);
   }
 
   /** Its Message Expiry Interval. */
@@ -116,7 +134,7 @@ record Publication(
     MqttProperties changed = new MqttProperties();
     properties.listAll().forEach(changed::add);
     changed.add(property);
-    return new Publication(topic, body, qos, retain, changed, origin);
+    return new Publication(topic, content, qos, retain, changed, origin);
   }
 
   /** Whether these properties can be passed on without making a subscriber hang up. */
@@ -145,7 +163,7 @@ record Publication(
             : properties.listAll().stream()
                 .mapToInt(p -> propertyBytes(p.propertyId(), p.value()))
                 .sum();
-    int rest = valueBytes(topic) + 2 * atQos + lengthBytes(listed) + listed + body.length;
+    int rest = valueBytes(topic) + 2 * atQos + lengthBytes(listed) + listed + content.length();
     return 1 + lengthBytes(rest) + rest;
   }
 

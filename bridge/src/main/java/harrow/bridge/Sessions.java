@@ -1,8 +1,7 @@
 package harrow.bridge;
 
 import harrow.client.KeptMessage;
-import java.util.Collections;
-import java.util.IdentityHashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -158,7 +157,7 @@ final class Sessions {
     all().forEach(session -> session.expire(nowMs));
     boolean weighing = nowMs >= weighAtMs && mayBeTooLarge();
     weighAtMs = weighing ? nowMs + WEIGH_MS : weighAtMs;
-    Set<byte[]> bodies = Collections.newSetFromMap(new IdentityHashMap<>());
+    Set<Body> bodies = new HashSet<>();
     int count = 0;
     long bytes = 0;
     for (Away each : List.copyOf(away.reversed().values())) {
@@ -182,11 +181,11 @@ final class Sessions {
   }
 
   /** Its bytes without the bodies that are in the set already. It adds the others. */
-  private static long bytesBeside(Session session, Set<byte[]> counted) {
+  private static long bytesBeside(Session session, Set<Body> counted) {
     return bytes(session)
         - Stream.concat(session.inbox.held(), session.postponed.followers())
-            .map(Publication::body)
-            .mapToLong(body -> counted.add(body) ? 0 : body.length)
+            .map(Publication::content)
+            .mapToLong(body -> counted.add(body) ? 0 : body.length())
             .sum();
   }
 

@@ -275,9 +275,11 @@ class RetainedTest extends Rig {
     broker.on(new StoreEvent.CaughtUp("g"));
 
     assertThat(heard(first))
-        .isEqualTo(publish("g/new", "alarm") + publish("g/far", "theirs") + retained("g/old", "ours"));
+        .isEqualTo(
+            publish("g/new", "alarm") + publish("g/far", "theirs") + retained("g/old", "ours"));
     assertThat(heard())
-        .isEqualTo(retained("g/old", "ours") + retained("g/far", "theirs") + retained("g/new", "alarm"));
+        .isEqualTo(
+            retained("g/old", "ours") + retained("g/far", "theirs") + retained("g/new", "alarm"));
   }
 
   @Test

@@ -103,8 +103,12 @@ class Rig implements Groups {
   }
 
   Rig(long spareBytes) {
+    this(spareBytes, RetainedRoom.ofThisProcess());
+  }
+
+  Rig(long spareBytes, RetainedRoom room) {
     LocalTopics local = new LocalTopics(List.of("l/#", "g/l"));
-    broker = new Broker(log::add, this, () -> nowMs, local, new Spare(spareBytes));
+    broker = new Broker(log::add, this, () -> nowMs, local, new Spare(spareBytes), room);
     channel = dial();
   }
 

@@ -47,7 +47,8 @@ class StaleKeptTest {
   }
 
   private static List<String> marksOfRetained(Duration freshFor) {
-    var mirror = new Mirror(() -> 0, _ -> {}, new StandingValues());
+    var mirror =
+        new Mirror(() -> 0, _ -> 0, new StandingValues(), RetainedRoom.ofThisProcess(), () -> {});
     mirror.onStored(
         new Value(
             "g",
@@ -62,7 +63,7 @@ class StaleKeptTest {
             false,
             false));
     mirror.catchUp(Set.of());
-    return marksOn(mirror.matching("g/ford").getFirst());
+    return marksOn(mirror.matching("g/ford", 0).getFirst());
   }
 
   private static List<String> marksOf(Duration freshFor) {
