@@ -2,6 +2,7 @@ package harrow.bridge;
 
 import harrow.client.Event;
 import harrow.client.KeptEvent;
+import harrow.client.Put;
 import harrow.client.StoreEvent;
 import io.netty.handler.codec.mqtt.MqttReasonCodes.PubAck;
 import java.util.HashMap;
@@ -129,13 +130,32 @@ final class Broker {
     return publish(clientId, publication, Outgoing.Kind.SINGLE, answer);
   }
 
+  CompletableFuture<Verdict> publish(
+      String clientId, Publication publication, Outgoing.Kind kind, Consumer<Verdict> answer) {
+    return await(
+        clientId, publication, route(clientId, publication, kind, Optional.empty()), answer);
+  }
+
   CompletableFuture<Verdict> publish(LastWill will) {
     return publish(will.clientId(), will.publication(), Outgoing.Kind.WILL, _ -> {});
   }
 
-  CompletableFuture<Verdict> publish(
-      String clientId, Publication publication, Outgoing.Kind kind, Consumer<Verdict> answer) {
-    CompletableFuture<Verdict> verdict = route(clientId, publication, kind);
+  /**
+   * If it is retained, it replaces what has been put at this node, but nothing that has been put
+   * elsewhere since that time, as by a later connection of its client.
+   */
+  CompletableFuture<Verdict> publishAsOf(LastWill will, long atMs) {
+    Publication last = will.publication();
+    var date = Optional.of(new Put.Date(atMs, deliveries.ownStamp(last.topic())));
+    return await(
+        will.clientId(), last, route(will.clientId(), last, Outgoing.Kind.WILL, date), _ -> {});
+  }
+
+  private CompletableFuture<Verdict> await(
+      String clientId,
+      Publication publication,
+      CompletableFuture<Verdict> verdict,
+      Consumer<Verdict> answer) {
     outbox(clientId)
         .add(
             publication,
@@ -150,7 +170,7 @@ final class Broker {
   }
 
   private CompletableFuture<Verdict> route(
-      String clientId, Publication publication, Outgoing.Kind kind) {
+      String clientId, Publication publication, Outgoing.Kind kind, Optional<Put.Date> date) {
     if (local.covers(publication.topic())) {
       return CompletableFuture.completedFuture(publishHere(publication));
     }
@@ -164,7 +184,7 @@ final class Broker {
     }
     Outgoing outgoing =
         new Outgoing(
-            clientId, publication, wills.claim(clientId, publication.topic()), nowMs(), kind);
+            clientId, publication, wills.claim(clientId, publication.topic()), nowMs(), kind, date);
     lanes.of(group).add(outgoing);
     return outgoing.verdict;
   }

@@ -61,6 +61,10 @@ final class Connection extends SimpleChannelInboundHandler<MqttMessage> {
   private boolean ended;
   private long sessionExpiryS;
   private long leftBytes;
+
+  /** When the client last showed that it was on this connection. */
+  private long heardMs;
+
   private long packets;
 
   Connection(Channel channel, Greeting greeting, Broker broker) {
@@ -74,6 +78,7 @@ final class Connection extends SimpleChannelInboundHandler<MqttMessage> {
   }
 
   void open() {
+    heardMs = broker.nowMs();
     ifGranted(greeting.will().map(broker.wills()::check), this::takeOver);
   }
 
@@ -216,6 +221,7 @@ final class Connection extends SimpleChannelInboundHandler<MqttMessage> {
 
   private void dispatch(Accepted parts, MqttMessage message) {
     Session session = parts.session();
+    heardMs = broker.nowMs();
     if (!(message instanceof MqttPublishMessage)) {
       // Clients publish without waiting for their CONNACK.
       session.onHeard();
@@ -330,7 +336,7 @@ final class Connection extends SimpleChannelInboundHandler<MqttMessage> {
       broker.outbox(clientId).forget(reading);
       broker.sessions().close(accepted.session(), sessionExpiryS);
       will.ifPresent(
-          last -> broker.wills().schedule(last, Math.min(last.delayS(), sessionExpiryS)));
+          last -> broker.wills().schedule(last, heardMs, Math.min(last.delayS(), sessionExpiryS)));
     } else {
       will.ifPresent(broker.wills()::discard);
     }

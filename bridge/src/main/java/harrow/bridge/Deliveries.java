@@ -10,6 +10,7 @@ import io.netty.handler.codec.mqtt.MqttReasonCodes.PubAck;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -74,6 +75,14 @@ final class Deliveries {
       }
     });
     return now.stream();
+  }
+
+  /** The stamp of that topic's value, if this node has put it. */
+  Optional<Stamp> ownStamp(String topic) {
+    String group = Topics.firstLevel(topic);
+    return mirrors.get(group) instanceof Mirror mirror
+        ? lanes.of(group).view().flatMap(view -> mirror.stampBy(view.me().name(), topic))
+        : Optional.empty();
   }
 
   /** Says whether the bridge could hold that publication, if it is to be retained. */

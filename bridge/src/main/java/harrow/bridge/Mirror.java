@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -39,12 +40,14 @@ final class Mirror {
   /** Its publication has no body if the topic was cleared, or if the value came expired. */
   private static final class Version {
     final Stamp stamp;
+    final String author;
     final Dated dated;
 
     /** Its number among the values that subscribers were offered as news, or 0. */
     long told;
 
-    Version(Stamp stamp, Dated dated) {
+    Version(Stamp stamp, String author, Dated dated) {
+      this.author = author;
       this.stamp = stamp;
       this.dated = dated;
     }
@@ -132,6 +135,14 @@ final class Mirror {
   /** Whether it has had room for every value. */
   boolean isWhole() {
     return isWhole;
+  }
+
+  /** The stamp of that topic's latest value, if that device has put it. */
+  Optional<Stamp> stampBy(String device, String topic) {
+    return Optional.ofNullable(
+            early.get(topic) instanceof Early ahead ? ahead.version() : current(topic))
+        .filter(latest -> latest.author.equals(device))
+        .map(latest -> latest.stamp);
   }
 
   boolean hasRoomFor(Publication value) {
@@ -239,7 +250,8 @@ final class Mirror {
     values.values().stream()
         .filter(version -> now(version).isEmpty())
         .toList()
-        .forEach(version -> admitAndKeep(new Version(version.stamp, new Dated(now(version), 0))));
+        .forEach(version ->
+            admitAndKeep(new Version(version.stamp, version.author, new Dated(now(version), 0))));
   }
 
   /** Gives all its room back. */
@@ -275,7 +287,8 @@ final class Mirror {
   /** Returns it as it is to be held, or null if there is no room. */
   private @Nullable Version admit(Version version) {
     return room.take(version.publication(), valueOf(version.topic()))
-        .map(held -> new Version(version.stamp, new Dated(held, version.dated.sinceMs())))
+        .map(held ->
+            new Version(version.stamp, version.author, new Dated(held, version.dated.sinceMs())))
         .orElse(null);
   }
 
@@ -330,14 +343,15 @@ final class Mirror {
 
   private Version version(Value value, Publication publication) {
     long nowMs = clock.getAsLong();
+    String author = value.author().intern();
     if (value.expiresIn().isEmpty()) {
-      return new Version(value.stamp(), new Dated(publication, nowMs));
+      return new Version(value.stamp(), author, new Dated(publication, nowMs));
     }
     long leftMs = value.expiresIn().get().toMillis();
     long leftS = Math.ceilDiv(leftMs, 1000);
     boolean isSure = value.freshFor().filter(Duration::isPositive).isPresent();
     Publication left =
         leftMs == 0 ? publication.asClearing() : publication.expiringIn(leftS).surelyFresh(isSure);
-    return new Version(value.stamp(), new Dated(left, nowMs + leftMs - 1000 * leftS));
+    return new Version(value.stamp(), author, new Dated(left, nowMs + leftMs - 1000 * leftS));
   }
 }

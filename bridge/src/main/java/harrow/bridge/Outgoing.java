@@ -71,6 +71,7 @@ final class Outgoing {
   boolean isBehindAFailure;
 
   private final Optional<String> claim;
+  private final Optional<Put.Date> date;
   private final long publishedMs;
   private @Nullable Put first;
   private @Nullable Stamp stamp;
@@ -83,13 +84,16 @@ final class Outgoing {
 
   /**
    * @param claim the name under which its client has a will for this topic
+   * @param date when its value is to count from, if not from its saving
    */
   Outgoing(
       String clientId,
       Publication publication,
       Optional<String> claim,
       long publishedMs,
-      Kind kind) {
+      Kind kind,
+      Optional<Put.Date> date) {
+    this.date = date;
     this.kind = kind;
     this.clientId = clientId;
     this.publication = publication;
@@ -260,7 +264,8 @@ final class Outgoing {
 
   private CompletableFuture<Outcome> put(
       Groups groups, Payload payload, Publication going, Place place) {
-    Put plain = Put.of(going.group(), going.topic(), payload).holdingFor(PATIENCE);
+    Put undated = Put.of(going.group(), going.topic(), payload).holdingFor(PATIENCE);
+    Put plain = date.map(it -> undated.dated(it.atMs(), it.after())).orElse(undated);
     Put put =
         going.isEmpty()
             ? plain.clearing()

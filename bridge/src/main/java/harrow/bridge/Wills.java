@@ -21,7 +21,7 @@ final class Wills {
   /** How a refusal begins if the node, or the library, has had no room for the request. */
   private static final String NO_ROOM = "too many ";
 
-  private record Due(LastWill will, long atMs) {}
+  private record Due(LastWill will, long heardMs, long atMs) {}
 
   private record Release(LastWill will, boolean fire) {}
 
@@ -94,42 +94,49 @@ final class Wills {
     var _ = release(will, false);
   }
 
-  /** Has it go out after the delay, and after all that its client published. */
-  void schedule(LastWill will, long delayS) {
-    due.put(will.clientId(), new Due(will, broker.nowMs() + 1000 * delayS));
+  /**
+   * Has it go out after the delay, and after all that its client published.
+   *
+   * @param heardMs when its client was last heard on this connection
+   */
+  void schedule(LastWill will, long heardMs, long delayS) {
+    due.put(will.clientId(), new Due(will, heardMs, broker.nowMs() + 1000 * delayS));
     review(will.clientId());
   }
 
   /** The client's session has ended, and so has its Will Delay (MQTT 5, 3.1.3.2.2). */
   void hasten(String clientId) {
     if (due.get(clientId) instanceof Due waiting) {
-      schedule(waiting.will(), 0);
+      schedule(waiting.will(), waiting.heardMs(), 0);
     }
   }
 
   void review(String clientId) {
-    if (due.get(clientId) instanceof Due(LastWill will, long atMs)
+    if (due.get(clientId) instanceof Due(LastWill will, long heardMs, long atMs)
         && atMs <= broker.nowMs()
         && !broker.hasUnanswered(clientId)) {
       due.remove(clientId);
       if (!release(will, true)) {
-        var _ = broker.publish(will).thenAccept(verdict -> retryIfRefused(will, verdict));
+        var _ =
+            broker
+                .publishAsOf(will, heardMs)
+                .thenAccept(verdict -> retryIfRefused(will, heardMs, verdict));
       }
     }
   }
 
   /** A disk that could not take it may refuse its value too, and the node may be away. */
-  private void retryIfRefused(LastWill will, Verdict verdict) {
+  private void retryIfRefused(LastWill will, long heardMs, Verdict verdict) {
     if (!verdict.succeeded()
         && !broker.isConnected(will.clientId())
         && broker.groups().contains(will.publication().group())) {
-      due.putIfAbsent(will.clientId(), new Due(will, broker.nowMs() + RETRY_MS));
+      due.putIfAbsent(will.clientId(), new Due(will, heardMs, broker.nowMs() + RETRY_MS));
     }
   }
 
   /** A will that is still delayed is void. Any other goes ahead of what its client now sends. */
   void onReturn(String clientId) {
-    if (due.remove(clientId) instanceof Due(LastWill will, long atMs)) {
+    if (due.remove(clientId) instanceof Due(LastWill will, long _, long atMs)) {
       discard(will);
       if (atMs <= broker.nowMs()) {
         var _ = broker.publish(will);

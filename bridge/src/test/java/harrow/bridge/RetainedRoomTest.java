@@ -73,9 +73,9 @@ class RetainedRoomTest {
     assertThat(rig.connect(CONNECT_5 + retain("g/new"))).endsWith("400400019700");
     rig.connect(CONNECT_5 + retain("g/0"));
     assertThat(rig.requests).containsExactly("1");
-    stored("g/0", "later");
+    stored("g/1", "later");
     rig.pass(Mirror.LIVE_WITHIN_MS);
-    assertThat(rig.connect(CONNECT_3 + subscribe("g/0"))).endsWith(hex("later"));
+    assertThat(rig.connect(CONNECT_3 + subscribe("g/1"))).endsWith(hex("later"));
   }
 
   @Test

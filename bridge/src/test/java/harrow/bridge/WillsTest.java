@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.client.Outcome;
 import harrow.client.Payload;
+import harrow.client.Put;
+import harrow.client.Stamp;
+import harrow.client.StoreEvent;
+import harrow.client.Value;
 import harrow.client.Will;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.mqtt.MqttProperties;
@@ -150,6 +154,29 @@ class WillsTest extends Rig {
     confirmAll();
     pass(5000);
     assertThat(requests).containsExactly("w", "w");
+  }
+
+  /** B2770. */
+  @Test
+  void suchAWillReplacesItsClientsValueButNotOneThatWasPutElsewhereSince() {
+    claimed = CompletableFuture.completedFuture(Optional.of("the disk is not answering"));
+    say(WITH_WILL.replace(" 0e ", " 2e "));
+    pass(7000);
+    say(packet("31", string("g") + hex("on")));
+    Sent own = sent.getLast();
+    echo(own);
+    confirmAll();
+    pass(9000);
+    channel.close();
+    assertThat(sent.getLast().put().date()).hasValue(new Put.Date(7000, Optional.of(own.stamp())));
+
+    sent.getLast().outcome().complete(new Outcome.Refused("the disk is not answering"));
+    Payload online = new Payload.Text("online");
+    Value later = new Value("g", "g", new Stamp("9"), "b", false, online, Optional.empty());
+    broker.on(new StoreEvent.Live(message(OTHER, online), later));
+    pass(5000);
+    assertThat(requests).containsExactly("on", "w", "w");
+    assertThat(sent.getLast().put().date()).hasValue(new Put.Date(7000, Optional.empty()));
   }
 
   @Test
