@@ -11,6 +11,6 @@
 **The bridge** has one watch for its whole run, so it went on giving a new subscription the old value first. Now the first subscription after a `merge` gap has it ask the node again, and `Heal` holds that group's retained messages back until the answer, or for a minute. A second watch would have cost a whole snapshot, so `watch` has `again`.
 The SUBACK and live messages do not wait, as at a start: holding those would hide alerts just after a heal.
 
-**TAK** does not wait, by design. Its clients cannot ask once and leave: each follows the map for as long as it is connected, so a new one shows what all the others show, and is corrected with them. Waiting would give it an empty map.
+**TAK** was at first left alone, since its clients follow the map and are corrected. But a new phone then shows a ford as open that has been closed. The server now asks its node again at each `merge` gap (`Heals`). A client that connects before the answer is given alerts, deletions, positions, chat and every new change at once, and the markers from before the heal after the answer, or after a minute. Its reader passes over those by their revisions, and goes back for them, so it needs no queue. The cost is a map that fills late just after a heal on a thin link.
 
-**Test.** `BarrierTest.aReaderThatComesAfterAHealWaitsForTheOtherSide`, and the hunt's `FALSE_CAUGHT_UP`. For the bridge, `RetainedTest.norAfterAHealUntilItHasTheOtherSidesValues` with the two after it, and `StoreFleetTest.aWatchCatchesUpAgainAfterAHealWithoutASecondSnapshot`.
+**Test.** `BarrierTest.aReaderThatComesAfterAHealWaitsForTheOtherSide`, and the hunt's `FALSE_CAUGHT_UP`. For the bridge, `RetainedTest.norAfterAHealUntilItHasTheOtherSidesValues` with the two after it, and `StoreFleetTest.aWatchCatchesUpAgainAfterAHealWithoutASecondSnapshot`. For TAK, `HealTest`.

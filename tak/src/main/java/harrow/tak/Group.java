@@ -38,6 +38,9 @@ interface Group {
   /** Has the node begin its telling of the values anew. */
   void watchAgain();
 
+  /** Has the node say again when it has all that its present view holds. */
+  void catchUp();
+
   /** Follows the kept messages after that cursor, until the task that it returns is run. */
   Runnable follow(String cursor, Consumer<KeptEvent> listener);
 }

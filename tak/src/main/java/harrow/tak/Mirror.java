@@ -48,10 +48,12 @@ final class Mirror {
               : CotParser.find(value.payload(), KINDS)
                   .filter(each -> each.uid().equals(uid))
                   .orElse(null);
+      // A revocation does not say how long the marker that it clears was to last.
+      Duration cleared = value.revoked().isPresent() ? Cot.MAX_LIFETIME : Duration.ZERO;
       Duration left =
           event != null
               ? value.expiresIn().orElse(NO_EXPIRY)
-              : value.expiresIn().filter(_ -> value.cleared()).orElse(Duration.ZERO);
+              : value.expiresIn().filter(_ -> value.cleared() && cleared.isZero()).orElse(cleared);
       return new Version(
           value.stamp(),
           value.author().equals(device),

@@ -74,6 +74,11 @@ final class NodeLink implements Group, AutoCloseable {
   }
 
   @Override
+  public void catchUp() {
+    client().store().catchUp(group);
+  }
+
+  @Override
   public Runnable follow(String cursor, Consumer<KeptEvent> listener) {
     Subscription following =
         client().keeping().follow(group, cursor, event -> pass(() -> listener.accept(event)));
@@ -114,7 +119,7 @@ final class NodeLink implements Group, AutoCloseable {
   private void on(Event event) {
     if (map instanceof SharedMap served) {
       if (event instanceof Event.Left) {
-        served.outbox.setOpen(false);
+        served.onLeft();
       }
       on(event, served);
     }
@@ -125,7 +130,12 @@ final class NodeLink implements Group, AutoCloseable {
       case Event.Message message -> map.on(message);
       case Event.View _ -> map.outbox.retryAll();
       case Event.Disconnected _ -> log.accept("the node is away, so markers and chat wait for it");
-      case Event.Gap gap -> log.accept(wordsFor(gap));
+      case Event.Gap gap -> {
+        log.accept(wordsFor(gap));
+        if (gap.reason().equals(Event.Gap.MERGE)) {
+          map.onMerge();
+        }
+      }
       case Event.Left left when left.reason().equals(Event.Left.SLOW) -> rejoin();
       // The library does not go back into a group that it was put out of, or had yet to enter.
       case Event.Connected _ -> rejoin();

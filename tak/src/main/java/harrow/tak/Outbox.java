@@ -7,7 +7,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
@@ -115,10 +114,10 @@ final class Outbox {
   }
 
   /** Takes up what an earlier run has left. It comes before any client's event. */
-  void resume(NavigableMap<Long, Unsaved.Held> left, Source log) {
+  void resume(SequencedMap<Long, Unsaved.Held> left, Source log) {
     for (Map.Entry<Long, Unsaved.Held> each : left.entrySet()) {
-      serial = each.getKey();
-      Pending item = new Pending(serial, each.getValue(), log, nowMs.getAsLong(), 0);
+      serial = Math.max(serial, each.getKey());
+      Pending item = new Pending(each.getKey(), each.getValue(), log, nowMs.getAsLong(), 0);
       item.isOnDisk = true;
       item.mayBeSaved = true;
       bytes.add(log, item.event.bytes());

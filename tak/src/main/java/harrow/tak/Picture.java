@@ -32,6 +32,9 @@ final class Picture {
   /** A client may read a marker long after it was written to its connection. */
   private static final long UNREAD_MS = Duration.ofHours(1).toMillis();
 
+  /** A member that gives nothing must not keep the markers from a new client. */
+  static final long HEAL_MS = 60_000;
+
   private static final class Entry {
     final Kind kind;
     final String uid;
@@ -96,6 +99,12 @@ final class Picture {
 
   private long expiredChat;
   private long evictedUntilMs;
+
+  /** The latest heal, the revision at that time, and the latest whose markers have all come. */
+  private long heal;
+
+  private long revisionAtHeal;
+  private long finishedHeal;
 
   Picture(LongSupplier nowMs, Runnable onChange) {
     this.nowMs = nowMs;
@@ -264,6 +273,19 @@ final class Picture {
     onChange.run();
   }
 
+  /** The other side may have changed them, so new clients get them only once that is known. */
+  void doubtMarkers(long number) {
+    heal = number;
+    revisionAtHeal = revision;
+  }
+
+  void trustMarkers(long upToHeal) {
+    if (upToHeal > finishedHeal) {
+      finishedHeal = upToHeal;
+      onChange.run();
+    }
+  }
+
   long revision() {
     return revision;
   }
@@ -275,6 +297,10 @@ final class Picture {
       if (positions.get(uid) instanceof Entry position && position.untilMs <= now) {
         endPosition(position);
       }
+    }
+    if (finishedHeal < heal) {
+      // A reader's patience may have ended.
+      onChange.run();
     }
   }
 
@@ -308,6 +334,13 @@ final class Picture {
     private final Source client;
     private final long joinedAt = revision;
     private final SequencedSet<String> corrections = new LinkedHashSet<>();
+    private final long awaitedHeal = heal;
+    private final long awaitedUntilMs = nowMs.getAsLong() + HEAL_MS;
+
+    /** It passes over the markers up to this revision, and reads them after that heal. */
+    private final long withheldTo = finishedHeal < heal ? revisionAtHeal : 0;
+
+    private long releasedTo;
     private long readTo;
     private long excusedTo;
 
@@ -326,7 +359,28 @@ final class Picture {
     }
 
     boolean isBehind() {
-      return readTo < revision || !corrections.isEmpty();
+      return readTo < revision || !corrections.isEmpty() || isOwedWithheld();
+    }
+
+    private boolean isOwedWithheld() {
+      return releasedTo < withheldTo
+          && (finishedHeal >= awaitedHeal || nowMs.getAsLong() >= awaitedUntilMs);
+    }
+
+    private boolean isWithheld(Entry entry) {
+      return entry.kind == Kind.MARKER && entry.revision <= withheldTo;
+    }
+
+    /** Returns whether there is room for more. */
+    private boolean readWithheld(long now, Predicate<Xml> take) {
+      for (Entry entry : byRevision.subMap(releasedTo, false, withheldTo, true).values()) {
+        releasedTo = entry.revision;
+        if (isWithheld(entry) && entry.xmlAt(now) instanceof Xml xml && !take.test(xml)) {
+          return false;
+        }
+      }
+      releasedTo = withheldTo;
+      return true;
     }
 
     /** Gives what the client lacks, until {@code take} returns false. */
@@ -351,11 +405,15 @@ final class Picture {
           return;
         }
       }
+      if (isOwedWithheld() && !readWithheld(now, take)) {
+        return;
+      }
       for (Entry entry : byRevision.tailMap(readTo, false).values()) {
         readTo = entry.revision;
         // Chat that came while it was connected is owed however late.
         long atMs = entry.kind == Kind.CHAT && readTo > joinedAt ? Long.MIN_VALUE : now;
         if (!entry.source.equals(client)
+            && !isWithheld(entry)
             && entry.xmlAt(atMs) instanceof Xml xml
             && !take.test(xml)) {
           return;

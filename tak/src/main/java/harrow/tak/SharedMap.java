@@ -38,6 +38,7 @@ final class SharedMap implements Outbox.Saver {
   final Chat chat;
   private final Positions positions;
   private final Mirror mirror;
+  private final Heals heals;
   private final Shares queued = new Shares();
   private final Set<String> unstoredRisks = new LinkedHashSet<>();
   private final Group group;
@@ -60,6 +61,7 @@ final class SharedMap implements Outbox.Saver {
     chat = new Chat(picture, group, outbox::sourceOf, keep, disk, log);
     positions = new Positions(picture, group, nowMs);
     mirror = new Mirror(picture, nowMs);
+    heals = new Heals(picture, group::catchUp);
   }
 
   /** Takes a client's event. The future completes once more may be read in its place. */
@@ -242,9 +244,24 @@ final class SharedMap implements Outbox.Saver {
     positions.on(message);
   }
 
+  void onMerge() {
+    heals.onMerge();
+    if (hasFailed) {
+      heals.giveUp();
+    }
+  }
+
+  void onLeft() {
+    outbox.setOpen(false);
+    heals.giveUp();
+  }
+
   void on(StoreEvent event) {
     switch (event) {
-      case StoreEvent.SnapshotBegin _ -> mirror.onSnapshotBegin();
+      case StoreEvent.SnapshotBegin _ -> {
+        mirror.onSnapshotBegin();
+        heals.onSnapshotBegin();
+      }
       case StoreEvent.SnapshotEnd _ -> outbox.setOpen(true);
       case StoreEvent.Changed(Value value) -> on(value);
       case StoreEvent.Live(Event.Message _, Value value) -> on(value);
@@ -252,11 +269,12 @@ final class SharedMap implements Outbox.Saver {
           Mirror.uidOf(key, Mirror.KEY_PREFIX).ifPresent(uid -> mirror.drop(uid, stamp));
       case StoreEvent.Failed(String _, String reason) -> {
         hasFailed = true;
+        heals.giveUp();
         outbox.setOpen(true);
         chat.announce("The map may be out of date: " + reason + ".");
       }
       case StoreEvent.CaughtUp _ -> onCaughtUp();
-      case StoreEvent.Conflict _ -> {}
+      case StoreEvent.Conflict(Value loser, Stamp _) -> onLoser(loser);
     }
   }
 
@@ -269,11 +287,19 @@ final class SharedMap implements Outbox.Saver {
       return;
     }
     int lost = mirror.onCaughtUp();
+    heals.onCaughtUp();
     if (lost > 0) {
       chat.announce(
           "The node has lost the latest changes of %d markers, so those are undone."
               .formatted(lost));
     }
+  }
+
+  /** Whoever replaced it had not seen it, and so knew nothing of the clients that show it. */
+  private void onLoser(Value loser) {
+    Mirror.uidOf(loser.key(), Mirror.KEY_PREFIX)
+        .ifPresent(
+            uid -> picture.noteRisk(uid, Mirror.Version.of(uid, loser, group.device()).left()));
   }
 
   private void on(Value value) {

@@ -17,8 +17,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -75,7 +75,7 @@ public final class TakServer implements AutoCloseable {
   public TakServer join(Path socket, Path directory) throws IOException, InterruptedException {
     node.connect(socket);
     Unsaved disk;
-    NavigableMap<Long, Unsaved.Held> left;
+    SequencedMap<Long, Unsaved.Held> left;
     try {
       var machine =
           new Unsaved.Machine(Uptime.boot(), Uptime::nowMs, System::currentTimeMillis, syncs, loop);

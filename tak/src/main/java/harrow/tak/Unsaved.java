@@ -1,6 +1,7 @@
 package harrow.tak;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -21,9 +22,13 @@ import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -87,10 +92,50 @@ final class Unsaved implements AutoCloseable {
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
   }
 
-  /** What an earlier run has left, by serial number. */
-  NavigableMap<Long, Held> read() throws IOException {
+  /**
+   * What any server that no longer runs has left beside it or in it, by serial number and oldest
+   * first.
+   */
+  SequencedMap<Long, Held> read() throws IOException {
+    NavigableMap<Long, Held> all = readIn(directory);
+    int own = all.size();
+    try (DirectoryStream<Path> slots =
+        Files.newDirectoryStream(directory.resolveSibling(""), "[0-9]*")) {
+      for (Path other : slots) {
+        if (Files.isDirectory(other) && !Files.isSameFile(other, directory)) {
+          adopt(other, all);
+        }
+      }
+    }
+    if (all.size() == own) {
+      // One server's numbers are surer than its dates.
+      return all;
+    }
+    SequencedMap<Long, Held> byDate = new LinkedHashMap<>();
+    all.entrySet().stream()
+        .sorted(Comparator.comparingLong(each -> each.getValue().date.atMs()))
+        .forEach(each -> byDate.put(each.getKey(), each.getValue()));
+    return byDate;
+  }
+
+  private void adopt(Path other, NavigableMap<Long, Held> all) throws IOException {
+    try (FileChannel itsLock = openPrivate(other.resolve("lock"), CREATE)) {
+      if (itsLock.tryLock() == null) {
+        return;
+      }
+      for (Map.Entry<Long, Held> left : readIn(other).entrySet()) {
+        long serial = all.isEmpty() ? 1 : all.lastKey() + 1;
+        Files.move(fileOf(other, left.getKey()), fileOf(serial), ATOMIC_MOVE);
+        all.put(serial, left.getValue());
+      }
+      DirectorySync.force(directory);
+      DirectorySync.force(other);
+    }
+  }
+
+  private NavigableMap<Long, Held> readIn(Path slot) throws IOException {
     NavigableMap<Long, Held> all = new TreeMap<>();
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "[0-9]*.cot")) {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(slot, "[0-9]*.cot")) {
       for (Path file : files) {
         String text = new String(Files.readAllBytes(file), UTF_8);
         try {
@@ -215,7 +260,11 @@ final class Unsaved implements AutoCloseable {
   }
 
   private Path fileOf(long serial) {
-    return directory.resolve(serial + ".cot");
+    return fileOf(directory, serial);
+  }
+
+  private static Path fileOf(Path slot, long serial) {
+    return slot.resolve(serial + ".cot");
   }
 
   @Override

@@ -43,6 +43,37 @@ class MirrorTest extends PlayedGroup {
     assertThat(ana.news()).containsExactly(OPEN);
   }
 
+  /** B2771. */
+  @Test
+  void aRestartedServerDeletesAMarkerThatLostToADeletionWhoseSenderHadNotSeenIt() throws Exception {
+    Value deletion = value(3, "", true, 0);
+    killAndStart(deletion);
+    map.on(new StoreEvent.Conflict(value(1, OPEN, false, 3600), deletion.stamp()));
+
+    assertThatItDeletes(ana.news());
+  }
+
+  @Test
+  void andOneThatARevocationHasCleared() throws Exception {
+    Optional<Duration> never = Optional.empty();
+    Payload none = new Payload.Text("");
+    killAndStart(
+        new Value(
+            "ops",
+            "tak/ford",
+            stamp(3),
+            "cy",
+            true,
+            none,
+            never,
+            Optional.of("cy"),
+            never,
+            false,
+            false));
+
+    assertThatItDeletes(ana.news());
+  }
+
   /** B2540. */
   @Test
   void aSenderWhoseChangeLosesToAnExpiredOneIsGivenADeletion() throws Malformed {

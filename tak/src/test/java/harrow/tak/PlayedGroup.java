@@ -70,6 +70,7 @@ abstract class PlayedGroup implements Group {
   long wallLeadMs;
   String boot = "first";
   int watches;
+  int catchUps;
   Executor syncs = Runnable::run;
   @TempDir Path directory;
   @AutoClose Unsaved disk;
@@ -246,6 +247,11 @@ abstract class PlayedGroup implements Group {
   @Override
   public void watchAgain() {
     watches++;
+  }
+
+  @Override
+  public void catchUp() {
+    catchUps++;
   }
 
   @Override

@@ -97,6 +97,22 @@ class SharedMapTest extends PlayedGroup {
     assertThat(asked.remove().change.date().after()).isEmpty();
   }
 
+  /** B2772. */
+  @Test
+  void whatASecondServerHeldIsSharedByWhicheverStartsNext() throws Exception {
+    ana.send(CLOSED);
+    disk.close();
+    Files.move(directory.resolve("1"), directory.resolve("2"));
+    killAndStart();
+    assertThat(asked).map(each -> each.change.text()).containsExactly(CLOSED);
+
+    killAndStart();
+    assertThat(asked).hasSize(1);
+    asked.remove().save(1);
+    killAndStart();
+    assertThat(asked).isEmpty();
+  }
+
   @Test
   void whatAnEarlierReleaseHasLeftIsShared() throws IOException {
     try (var files = Files.list(Path.of("src/test/resources/ae18ae94/unsaved"))) {
