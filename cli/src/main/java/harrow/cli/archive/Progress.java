@@ -5,11 +5,11 @@ import harrow.client.Stamp;
 import harrow.client.Value;
 import harrow.store.kept.MessageId;
 import harrow.store.kept.Spans;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * read back, so no kill can leave it at odds with them.
  */
 final class Progress {
+  /** Overflow forgets the first, which may then get a second line. An export merges the two. */
+  private static final int MAX_STAMPS = 16;
+
   /** A message that is not proved must not stand in for the true one with its id. */
   private record Feed(String author, long nonce, boolean isProved) {}
 
@@ -52,8 +55,8 @@ final class Progress {
 
   private final Map<Feed, Spans> kept = new HashMap<>();
 
-  /** The highest stamp of each key and author. */
-  private final Map<List<String>, Stamp> values = new HashMap<>();
+  /** For each key and author, the stamps that were recorded last, in that order. */
+  private final Map<List<String>, List<Stamp>> values = new HashMap<>();
 
   /** Since the last start. A damaged line may have been a message, which is then told again. */
   private boolean hasDamage;
@@ -117,17 +120,26 @@ final class Progress {
   /** A live put that is not proved may be anybody's, and so must not stand in for the true one. */
   private void onValue(ObjectNode line) {
     if (line.path("proved").asBoolean()) {
-      values.merge(
-          List.of(line.path("key").asText(), line.path("from").asText()),
-          new Stamp(line.path("stamp").asText()),
-          BinaryOperator.maxBy(Stamp::compareTo));
+      List<Stamp> stamps =
+          values.computeIfAbsent(
+              List.of(line.path("key").asText(), line.path("from").asText()),
+              _ -> new ArrayList<>(1));
+      Stamp stamp = new Stamp(line.path("stamp").asText());
+      stamps.remove(stamp);
+      stamps.add(stamp);
+      if (stamps.size() > MAX_STAMPS) {
+        stamps.removeFirst();
+      }
     }
   }
 
-  /** A node tells all its values at each join. */
+  /**
+   * A node tells all its values at each join. One with a lower stamp may yet come as a conflict.
+   */
   boolean has(Value value) {
-    return values.get(List.of(value.key(), value.author())) instanceof Stamp highest
-        && !value.stamp().isAfter(highest);
+    return values
+        .getOrDefault(List.of(value.key(), value.author()), List.of())
+        .contains(value.stamp());
   }
 
   /** A node whose disk was restored or emptied tells its messages again. */
