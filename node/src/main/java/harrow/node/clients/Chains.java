@@ -7,9 +7,9 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Sends and puts that their client has chained, so that none passes one that this node fails. */
@@ -68,13 +68,13 @@ final class Chains {
     <T> Store.Ticket write(
         StoreJobs jobs, long token, Function<Replica, T> work, Consumer<Store.Answer<T>> done) {
       // It lets go of that one, or a busy chain would hold all its writes.
-      AtomicReference<Store.@Nullable Ticket> before = new AtomicReference<>(lastWrite);
+      Queue<Store.Ticket> before = new ArrayDeque<>(Stream.ofNullable(lastWrite).toList());
       Store.Ticket ticket =
           jobs.write(
               name.group,
               replica -> {
                 if (bars(token)
-                    || (before.getAndSet(null) instanceof Store.Ticket last && last.hasFailed())) {
+                    || (before.poll() instanceof Store.Ticket last && last.hasFailed())) {
                   throw new Refusal(BROKEN);
                 }
                 return work.apply(replica);
