@@ -6,6 +6,8 @@
 
 **Cause.** Only the server that had told of a line said when it ended.
 
-**Fix.** A line bears its expiry. The page ends the tally of one that a later run has not told again by then. A reload still shows nothing of such a line, since neither the server nor the phone has it any more.
+**Fix.** A line bears its expiry. The page ends the tally of one that a later run has not told again by then.
 
-**Test.** `UnsentLinesIT.aLineThatExpiresWhileTheServerIsDownIsNoLongerOwed`.
+**What that left.** A reload showed nothing of such a line, since neither the server nor the phone had it any more. The phone now remembers the first 200 letters of each line of its person's that is still owed (`owed.js`), until all have it, or until a day after it was first shown as expired. It holds 200 at most, so that they take no room from unsent lines.
+
+**Test.** `UnsentLinesIT.aLineThatExpiresWhileTheServerIsDownIsNoLongerOwed` and the one after it.

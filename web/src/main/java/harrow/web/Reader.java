@@ -36,6 +36,11 @@ final class Reader {
     write(line(hello), true);
   }
 
+  /** If not, this closes the connection. */
+  boolean isStillInvited() {
+    return exchange.confirmPermit();
+  }
+
   /** Sends what is new. {@code live} ends it, and tells the page that what it shows is current. */
   void pump(boolean evenIfNothing) {
     if (writing || (revision == feed.revision() && !evenIfNothing) || !exchange.confirmPermit()) {

@@ -14,11 +14,15 @@ final class Readers {
   /** A page that has missed a few beats stops showing the group as heard: see page/link.js. */
   private static final int BEAT_MS = 2000;
 
+  /** So often in a beat it looks for withdrawals, which are to close a page within a second. */
+  private static final int LOOKS_IN_BEAT = 4;
+
   /** Overflow closes that person's oldest, which is most likely one that a sleeping phone left. */
   private static final int MOST_EACH = 8;
 
   private final List<Reader> all = new CopyOnWriteArrayList<>();
   private final ScheduledExecutorService thread;
+  private long looks;
   private boolean hasNews;
   private boolean isTelling;
 
@@ -27,8 +31,17 @@ final class Readers {
   }
 
   void start() {
-    Runnable beat = () -> all.forEach(reader -> reader.pump(true));
-    var _ = thread.scheduleWithFixedDelay(beat, BEAT_MS, BEAT_MS, MILLISECONDS);
+    int lookMs = BEAT_MS / LOOKS_IN_BEAT;
+    var _ = thread.scheduleWithFixedDelay(this::look, lookMs, lookMs, MILLISECONDS);
+  }
+
+  private void look() {
+    boolean isBeat = ++looks % LOOKS_IN_BEAT == 0;
+    for (Reader reader : all) {
+      if (reader.isStillInvited() && isBeat) {
+        reader.pump(true);
+      }
+    }
   }
 
   void add(Reader reader) {

@@ -64,6 +64,43 @@ class GroupsIT extends AtAScriptedNode {
     assertThat(node.sends).isEmpty();
   }
 
+  /** B2774. */
+  @Test
+  void aComplaintOfNotBeingInAGroupEndsWhenThePersonIs() throws Exception {
+    joinMedics();
+    phone.type("for medics");
+    restartWithOnlyOps();
+    phone.headline("This page does not offer you medics");
+    phone.say(" only");
+    phone.shows("#problem", "you are not in medics");
+
+    killTheServer();
+    startTheServer(Duration.ZERO);
+    phone.press("Join");
+    phone.headline("Alone");
+    assertThat(phone.element("problem").isDisplayed()).isFalse();
+  }
+
+  @Test
+  void aJoinByKeyboardEndsInTheBox() {
+    joinMedics();
+    phone.awaitDrawing();
+    assertThat(phone.run("return document.activeElement.id")).isEqualTo("text");
+  }
+
+  @Test
+  void escapeClosesTheFieldForAGroupsName() throws Exception {
+    node.grants = "'ops','team-*'";
+    killTheServer();
+    startTheServer(Duration.ZERO);
+    phone.press("+");
+    phone.element("wanted").sendKeys("team", Keys.ESCAPE);
+    phone.awaitDrawing();
+
+    assertThat(phone.element("wanted").isDisplayed()).isFalse();
+    assertThat(phone.run("return document.activeElement.id")).isEqualTo("plus");
+  }
+
   @Test
   void aRestartedServersPageOffersOnlyItsOwnGroups() throws Exception {
     restartWithOnlyOps();

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Scanner;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -25,6 +26,7 @@ class RequestsTest {
   private static final String FROM_THE_START = "{'run':'','after':0}";
 
   private final List<Socket> sockets = new ArrayList<>();
+  private final AtomicInteger looks = new AtomicInteger();
   private ScriptedNode node;
   private Invitations invitations;
   private Served served;
@@ -36,7 +38,15 @@ class RequestsTest {
   void serve(@TempDir Path directory) throws Exception {
     node = new ScriptedNode(directory);
     invitations = new Invitations(directory);
-    served = Served.on(0, node, Duration.ZERO, invitations::holder);
+    served =
+        Served.on(
+            0,
+            node,
+            Duration.ZERO,
+            token -> {
+              looks.incrementAndGet();
+              return invitations.holder(token);
+            });
     maria = invitations.invite("María", List.of());
     feed = ask(post("feed", maria, FROM_THE_START));
     run = feed.findWithinHorizon("(?<=\"run\":\")[\\w-]+(?=\")", 0);
@@ -72,6 +82,16 @@ class RequestsTest {
     assertThat(feed.findWithinHorizon("nothing but its end", 0)).isNull();
     assertThat(feed.ioException()).isNull();
     assertThat(node.sends).isEmpty();
+  }
+
+  /** B2774. A beat takes 2 s, and each write to a page takes a look of its own. */
+  @Test
+  void anIdlePagesInvitationIsLookedAtBetweenItsBeats() {
+    int writes = 0;
+    for (looks.set(0); looks.get() < 3 * writes + 3 && writes < 10; writes++) {
+      feed.findWithinHorizon("\"live\"", 0);
+    }
+    assertThat(writes).isLessThan(10);
   }
 
   @Test

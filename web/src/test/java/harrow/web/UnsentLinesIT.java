@@ -80,6 +80,40 @@ class UnsentLinesIT extends AtAScriptedNode {
     phone.row("hold", "No longer kept");
   }
 
+  @Test
+  void itsAuthorIsToldSoAfterAReloadToo() throws Exception {
+    startKeeping();
+    node.receipts = "'stored':['ana'],'waiting':['ben','cho'],";
+    phone.say("hold");
+    node.end(node.keep("ana.1", 3000), "'result':'partial','missing':['ben/1','cho/1']");
+    phone.row("hold", "Still owed to ben and cho");
+
+    killTheServer();
+    phone.open("about:blank");
+    startTheServer(Duration.ofHours(1));
+    phone.open(served.url());
+
+    phone.row("hold", "No longer kept");
+    assertThat(phone.texts("#scroller li")).noneMatch(row -> row.contains("Gap"));
+  }
+
+  /** B2774. */
+  @Test
+  void aRestartedServerRepeatsNoGapOfKeptLines() throws Exception {
+    String gap = "'reason':'expired','devices':['ben'],'cursor':'7'";
+    Await.until("a follower", node.follows::get, follows -> follows == 1);
+    node.tellFollower("gap", gap);
+    phone.row("Gap: kept lines from ben have expired");
+
+    startKeeping();
+    Await.until("a follower", node.follows::get, follows -> follows == 2);
+    node.tellFollower("gap", gap);
+    node.log("ben.2", "ben", "'text':'later'");
+    phone.row("later");
+
+    assertThat(phone.texts("#scroller li")).filteredOn(row -> row.contains("Gap")).hasSize(1);
+  }
+
   /** B2199. */
   @Test
   void aLineThatMeetsAWithdrawalWaitsForItsAuthor() throws Exception {

@@ -66,8 +66,7 @@ final class Room {
           slotOf(message).ifPresent(shownEarly::remove);
         }
       }
-      case KeptEvent.Expired gap ->
-          note(gap.reason().equals("expired") ? "expired" : "kept_" + gap.reason(), gap.authors());
+      case KeptEvent.Expired gap -> onKeptGap(gap);
       case KeptEvent.UpToDate _ -> {
         diskHasFailed = false;
         begin();
@@ -81,6 +80,15 @@ final class Room {
         }
         diskHasFailed = true;
       }
+    }
+  }
+
+  /** Every run is told of it again, so pages know it by its cursor. */
+  private void onKeptGap(KeptEvent.Expired gap) {
+    String kind = gap.reason().equals("expired") ? "expired" : "kept_" + gap.reason();
+    String key = String.join(" ", kind, gap.cursor(), String.join(",", gap.authors()));
+    if (transcript.find(key) == null) {
+      transcript.add(Entry.note(group, key, kind, Roll.of(gap.authors())));
     }
   }
 

@@ -4,13 +4,18 @@
 /** @import {Outbox} from "./outbox.js" */
 /** @import {Photos} from "./photos.js" */
 /** @import {Standing} from "./types.js" */
-import { byId, complain, el, hintAtMore, redraw } from "./dom.js";
+import { byId, complain, el, hintAtMore, redraw, withdrawComplaint } from "./dom.js";
 import { preview } from "./files.js";
 import { finalButton } from "./taps.js";
 import { lifetime } from "./words.js";
 
 /** A message has 64 KiB, and the label takes some. */
 const MOST_BYTES = 60_000;
+
+/** @param {string} group */
+function notIn(group) {
+  return `Not sent: you are not in ${group}.`;
+}
 
 export class Composer {
   #form = byId("composer", HTMLFormElement);
@@ -19,6 +24,8 @@ export class Composer {
   /** @type {{group: string, draft: Draft, isIn: boolean} | undefined} What the form shows and names. */
   #open;
   #fitted = "";
+  /** Whether the person has asked to join, and so is about to lose the place of their focus. */
+  #isJoining = false;
   #model;
   #drafts;
   #photos;
@@ -42,6 +49,7 @@ export class Composer {
       event.preventDefault();
       this.#send();
     });
+    byId("joiner", HTMLElement).addEventListener("submit", () => (this.#isJoining = true));
     this.#text.addEventListener("input", () => this.#change({ text: this.#text.value }));
     this.#text.addEventListener("scroll", () => this.#show(), { passive: true });
     this.#text.addEventListener("keydown", (event) => {
@@ -91,6 +99,17 @@ export class Composer {
     ]);
     byId("attach", HTMLElement).hidden = !hello.keepS;
     this.#show();
+    if (standing === "in") this.#onIn(group);
+  }
+
+  /** @param {string} group */
+  #onIn(group) {
+    withdrawComplaint(notIn(group));
+    const focused = document.activeElement;
+    if (this.#isJoining && (focused === document.body || focused?.closest("#joiner"))) {
+      this.#text.focus();
+    }
+    this.#isJoining = false;
   }
 
   /** @param {Partial<Draft["content"]>} parts */
@@ -109,7 +128,7 @@ export class Composer {
     if (!text && !photo && !pending) return;
     const line = { group, text, photo, pending, urgent: !!urgent, typedAt: Date.now() };
     if (!isIn) {
-      complain(`Not sent: you are not in ${group}.`);
+      complain(notIn(group));
     } else if (this.#photos.failure(pending)) {
       complain("Not sent: choose the photo again, or remove it.");
     } else if (new Blob([text]).size > MOST_BYTES) {

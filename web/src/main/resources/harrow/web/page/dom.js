@@ -67,6 +67,11 @@ export function complain(sentence) {
   problem.hidden = !sentence;
 }
 
+/** @param {string} sentence One that is no longer true. */
+export function withdrawComplaint(sentence) {
+  if (byId("problem", HTMLElement).textContent === sentence) complain("");
+}
+
 /**
  * A box may cut its content off between two rows, and then looks complete. Its hint says that it is not.
  * @param {Element} box

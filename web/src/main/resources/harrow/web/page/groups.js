@@ -43,6 +43,11 @@ export class Groups {
     );
     // A group that turns up must not take the field away from somebody who is typing in it.
     this.#wanted.addEventListener("focus", () => (this.#isNaming = true));
+    this.#wanted.addEventListener("keydown", ({ key }) => {
+      if (key !== "Escape") return;
+      this.#toggleNaming();
+      byId("plus", HTMLElement).focus();
+    });
     this.#joiner.addEventListener("submit", (event) => {
       event.preventDefault();
       const group = this.#wanted.hidden ? this.#shown : this.#wanted.value.trim();

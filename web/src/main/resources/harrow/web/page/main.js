@@ -7,6 +7,7 @@ import { follow } from "./link.js";
 import { Membership } from "./membership.js";
 import { Model } from "./model.js";
 import { Outbox, recoverLines } from "./outbox.js";
+import { Owed } from "./owed.js";
 import { Photos } from "./photos.js";
 import { drawPresence } from "./picture.js";
 import { recall, save } from "./saved.js";
@@ -21,6 +22,7 @@ const photos = new Photos(() => {
   changed();
 });
 const outbox = new Outbox(model, photos, changed);
+const owed = new Owed(model);
 const membership = new Membership(model, changed);
 const groups = new Groups(model, membership, outbox, drafts, changed);
 const transcript = new Transcript(model, outbox, changed);
@@ -65,7 +67,9 @@ model.onChange = (item) => {
   if (model.link === "denied") outbox.onDenied();
   if (item?.type === "hello") outbox.reconnected();
   if (item?.type === "post") outbox.learn(item);
+  if (item?.type === "line") owed.learn(item);
   if (item?.type === "live") {
+    owed.review();
     membership.resume();
     outbox.release();
     outbox.flush();

@@ -35,6 +35,7 @@ export class Room {
         this.#retold.set(entry.run, (this.#retold.get(entry.run) ?? new Set()).add(entry.n));
       }
       const changed = { ...entry, run: earlier.run, n: earlier.n };
+      if (changed.type === "note") changed.at = earlier.at;
       this.entries[this.entries.lastIndexOf(earlier)] = changed;
       this.byKey.set(entry.key, changed);
       if (changed.type === "line") this.#markReplaced(changed);
@@ -53,6 +54,18 @@ export class Room {
       }
     }
     return true;
+  }
+
+  /**
+   * Shows a line that only the phone remembers, among the others of its kind and before the rest.
+   * @param {Line} line
+   */
+  putExpired(line) {
+    if (this.byKey.has(line.key)) return;
+    const shown = expire({ ...line, run: line.key, n: 1, version: line.key });
+    const next = this.entries.findIndex((each) => each.run !== each.key || each.at > line.at);
+    this.entries.splice(next < 0 ? this.entries.length : next, 0, shown);
+    this.byKey.set(line.key, shown);
   }
 
   /** @param {Line} line */
@@ -81,6 +94,16 @@ export class Room {
   }
 }
 
+/**
+ * No server saw it end, so any of those that it was owed to may have got it.
+ * @param {Line} line
+ */
+function expire(line) {
+  if (line.tally) line.tally = { ...line.tally, owed: { count: 0, names: [] }, expired: true };
+  line.version += " expired";
+  return line;
+}
+
 /** @param {Line} line */
 function topic({ device, subject }) {
   return `${device} ${subject}`;
@@ -97,7 +120,7 @@ function isSamePerson(one, other) {
 
 /** @param {Hello} hello */
 function savedSpelling({ node, person }) {
-  return ["out", "draft", "joined", "read"]
+  return ["out", "draft", "joined", "read", "owed"]
     .flatMap((kind) => namesStartingWith(`${kind}/${node}/`))
     .map((name) => name.split("/")[2] ?? "")
     .find((saved) => isSamePerson(saved, person));
@@ -225,10 +248,7 @@ export class Model {
       const isShown = this.rooms.get(line.group)?.byKey.get(line.key) === line;
       if (isShown && (line.expiresAt ?? Infinity) > this.currentAt) continue;
       this.#untold.delete(line);
-      if (isShown && line.tally) {
-        line.tally = { ...line.tally, owed: { count: 0, names: [] }, expired: true };
-        line.version += " expired";
-      }
+      if (isShown) expire(line);
     }
   }
 
