@@ -10,4 +10,12 @@
 
 **Options.** Refusing on every node that knows of nobody would stop a bridge that really is the only device. Delivering later would give any newcomer old messages on its own word. What remains is a device with no peer and no mark, which looks exactly like that only device.
 
-**Test.** `BridgeServiceIT.aReadingThatWouldBeKeptForNobodyIsRefused`.
+**Why nothing can mend that.** Ana has a credential, no `--peer` and no mark, and hears no datagram. Her bridge is given a reading. Take three worlds.
+
+1. She is the only device, and will stay so. Her bridge must confirm, or QoS 1 never works for her own subscribers.
+2. Ben belongs, and is cut off. A PUBACK promises that the reading reaches him.
+3. Ben joins an hour later, and says that he belonged already. A newcomer must get nothing earlier.
+
+Until the heal she has the same files and the same input in all three: a credential names no other device, and an authority does not know who has joined. So she confirms in 2 and 3 as in 1. After the heal, Ben can say and sign in 3 all that he does in 2, since only he witnessed his join, and he sets his own clocks. So she gives him the reading in both or in neither. One of the three promises must go. Harrow keeps 1 and 3, and tells Ben of a gap. A `--peer` tells 2 from 1, which is why it mends the case.
+
+**Test.** `BridgeServiceIT.aReadingThatWouldBeKeptForNobodyIsRefused`, and `whatALoneNewDeviceConfirmsIsAGapToThoseItHadNotMet`.

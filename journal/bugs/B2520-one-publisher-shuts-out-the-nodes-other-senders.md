@@ -10,6 +10,8 @@
 
 **Cost.** After a pause, a burst of large publications needs a few round trips to reach the whole window. A link that suddenly turns thin must still drain one whole window. Below about 10 kbit/s, 32 KiB and one large publication still outlast a hold.
 
-**Left.** Each group may have one publication open, and the groups share the link. A model tester's six cameras in six groups, on 96 kbit/s, had 11 of another sender's 14 lines refused. One bound for all groups was not built: a group whose sends are held would then stop the others.
+**In several groups** each could still have one publication open. A model tester's six cameras in six groups, on 96 kbit/s, had 11 of another sender's 14 lines refused. The bridge cannot see which groups share a link, so it takes all that are slow to share one: their publications of over 4 KiB have one such bound together, and take turns. A group is slow until it has confirmed one of those within 2 s. One that has not moved for 15 s is held, and no longer counts, or it would stop the others. The cost is that a group's first large publication can wait that long beside a slow group, and that slow groups on different links begin one after the other.
 
-**Test.** `WindowTest`. For what is left, its `soIsOneThatSeveralGroupsShare` is expected to fail.
+**Left.** The sudden fall of a link, and links below 10 kbit/s. Only turns by client in the node's line would mend those.
+
+**Test.** `WindowTest`. For what is left, its `norIsALinkThatHasJustTurnedThin` is expected to fail.

@@ -40,6 +40,10 @@ final class FairQueue<T> {
     bytes += itemBytes;
   }
 
+  T peek() {
+    return queue.element().item();
+  }
+
   T remove() {
     Tagged<T> first = queue.remove();
     first.flows().forEach(flow -> finishes.remove(flow, first.finish()));

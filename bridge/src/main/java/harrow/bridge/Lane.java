@@ -44,7 +44,11 @@ final class Lane {
   private static final Verdict NO_DISK = Verdict.failure("the node's disk is not answering");
 
   private record Copy(
-      Outgoing outgoing, Outgoing.Attempt attempt, int bytes, Optional<String> chain) {}
+      Outgoing outgoing,
+      Outgoing.Attempt attempt,
+      int bytes,
+      Optional<String> chain,
+      long sentMs) {}
 
   private final String group;
   private final String run;
@@ -157,6 +161,11 @@ final class Lane {
         .map(outgoing -> outgoing.publication)
         .filter(Publication::retain)
         .map(Publication::topic);
+  }
+
+  /** See {@link Window.Share#movedMs}. */
+  long movedMs() {
+    return window.movedMs();
   }
 
   Optional<Event.View> view() {
@@ -304,11 +313,14 @@ final class Lane {
     }
     advancing = true;
     try {
-      while (view != null && !paused && window.hasRoom()) {
+      while (view != null && !paused && (!toResend.isEmpty() || !waiting.isEmpty())) {
         var again = toResend.firstEntry();
-        if (again == null && !waiting.isEmpty()) {
+        Outgoing next = again == null ? waiting.peek() : again.getValue();
+        if (!window.hasRoomFor(next.publication.content().length())) {
+          return;
+        } else if (again == null) {
           sendFirst(waiting.remove(), view);
-        } else if (again == null || !sendAgain(again, view)) {
+        } else if (!sendAgain(again, view)) {
           return;
         }
       }
@@ -390,7 +402,8 @@ final class Lane {
                   outgoing,
                   attempt,
                   Outgoing.OVERHEAD_BYTES + attempt.payload().bytes().length,
-                  chain);
+                  chain,
+                  clock.getAsLong());
           undelivered.put(number, copy);
           window.take(copy.bytes());
           var _ = attempt.outcome().thenAccept(outcome -> ended(number, copy, outcome));
@@ -401,7 +414,7 @@ final class Lane {
     window.release(copy.bytes());
     boolean isLatest = undelivered.remove(number, copy) || unconfirmed.remove(number, copy);
     if (outcome instanceof Outcome.Confirmed) {
-      window.noteConfirmed(copy.bytes() - Outgoing.OVERHEAD_BYTES);
+      window.noteConfirmed(copy.bytes() - Outgoing.OVERHEAD_BYTES, copy.sentMs());
       copy.outgoing().verdict.complete(Verdict.SUCCESS);
     } else if (isLatest && copy.outgoing().isBehindAFailure) {
       copy.outgoing().verdict.complete(Verdict.BEHIND_A_REFUSAL);

@@ -1,5 +1,7 @@
 package harrow.bridge;
 
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,10 +55,17 @@ final class Lanes {
 
   void tick() {
     byGroup.values().removeIf(Lane::isIdle);
-    List.copyOf(byGroup.values()).forEach(Lane::resume);
+    inTurn().forEach(Lane::resume);
   }
 
   private void advance() {
-    List.copyOf(byGroup.values()).forEach(Lane::advance);
+    inTurn().forEach(Lane::advance);
+  }
+
+  /** The one that has waited longest has the first call on the window. */
+  private List<Lane> inTurn() {
+    List<Lane> all = new ArrayList<>(byGroup.values());
+    all.sort(Comparator.comparingLong(Lane::movedMs));
+    return all;
   }
 }

@@ -8,6 +8,7 @@ import harrow.client.Stamp;
 import harrow.testing.OpenBug;
 import io.netty.handler.codec.mqtt.MqttProperties;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -33,13 +34,50 @@ class WindowTest extends Rig {
   }
 
   @Test
-  @OpenBug(id = "B2520", failsWith = "ms of backlog")
   void soIsOneThatSeveralGroupsShare() {
     int frameMs = 3300;
     for (int group = 0; group < 6; group++) {
       film("g" + group);
     }
-    assertThat(sent.size() * frameMs).as("ms of backlog").isLessThan(15_000);
+    for (int confirmed = 0; confirmed < 60; confirmed++) {
+      assertThat((sent.size() - confirmed) * frameMs).as("ms of backlog").isLessThan(15_000);
+      pass(frameMs);
+      sent.get(confirmed).outcome().complete(STABLE);
+    }
+    for (int group = 0; group < 6; group++) {
+      assertThat(sentTo("g" + group)).as("its turns").hasSizeGreaterThan(7);
+    }
+  }
+
+  @Test
+  void aGroupThatIsHeldDelaysAnothersFirstLargePublicationAndNoOther() {
+    film("g0");
+    say(CONNECT_3 + publish("g2", "small"));
+    assertThat(sentTo("g2")).hasSize(1);
+    film("g1");
+    pass(Window.STALLED_MS);
+    sentTo("g1").getFirst().outcome().complete(STABLE);
+
+    sentTo("g0").getFirst().outcome().complete(STABLE);
+    for (int confirmed = 1; confirmed < sentTo("g1").size(); confirmed++) {
+      sentTo("g1").get(confirmed).outcome().complete(STABLE);
+    }
+    assertThat(sentTo("g1")).hasSize(100);
+  }
+
+  @Test
+  @OpenBug(id = "B2520", failsWith = "ms of backlog")
+  void norIsALinkThatHasJustTurnedThin() {
+    film();
+    for (int confirmed = 0; confirmed < 30; confirmed++) {
+      pass(10);
+      sent.get(confirmed).outcome().complete(STABLE);
+    }
+    assertThat((sent.size() - 30) * 3300).as("ms of backlog").isLessThan(15_000);
+  }
+
+  private List<Sent> sentTo(String group) {
+    return sent.stream().filter(each -> each.send().group().equals(group)).toList();
   }
 
   @Test

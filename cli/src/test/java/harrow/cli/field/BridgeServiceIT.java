@@ -103,6 +103,24 @@ class BridgeServiceIT {
     }
   }
 
+  /** B2287: it looks like the group's only device. */
+  @Test
+  void whatALoneNewDeviceConfirmsIsAGapToThoseItHadNotMet(@TempDir Path dir) {
+    try (Field field = new Field(dir)) {
+      Laptop ana = field.ana;
+      ana.run("harrow ca init ca && harrow ca issue ca --groups ops --out keys ana ben");
+      field.ben.startNode();
+      field.ben.sees(1);
+      field.isolate(ana);
+      ana.start("harrow node --credentials keys/ana --group ops");
+      ana.start("harrow mqtt --group ops --keep 1h").shows("is served");
+      ana.run("mosquitto_pub -q 1 -t ops -m early");
+
+      field.heal();
+      field.ben.start("harrow sub ops --json").shows("may_have_belonged");
+    }
+  }
+
   @Test
   void localTopicsNeedNoNodeAndAKeptMessageOutlastsTheBridgeWithoutState(@TempDir Path dir) {
     try (Field field = new Field(dir)) {
