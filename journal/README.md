@@ -306,6 +306,8 @@ The reports of the large runs are in [results/](results).
 - [B2435](bugs/B2435-retained-values-end-the-bridge.md): retained values end the bridge of a small machine
 - [B2472](bugs/B2472-two-slow-disks-side-by-side.md): two slow disks that are neighbours are not both gone around
 - [B2502](bugs/B2502-burst-at-one-root-stalls-calm-groups.md): one burst in many groups with one root stalled calm groups
+- [B2502](bugs/B2502-burst-at-one-root-stalls-calm-groups.md): one burst in many groups with one root stalls calm groups
+- [B2436](bugs/B2436-publications-pass-a-refused-one.md): an MQTT client's publications pass one that the node refuses
 - [B2520](bugs/B2520-one-publisher-shuts-out-the-nodes-other-senders.md): one MQTT publisher on a thin link shuts out the node's other senders
 - [B2533](bugs/B2533-address-taken-for-a-ditto-mark.md): a roster was refused for an address of two lines
 - [B2534](bugs/B2534-later-deputy-signs-a-revoked-key.md): a deputy signed a revoked key under a new name
@@ -1077,6 +1079,12 @@ Their pages were written while they were open.
 - [B2804](bugs/B2804-a-flood-in-many-groups-stalls-them.md): a flood in many groups ended calm views
 - [B2805](bugs/B2805-a-flood-in-many-groups-makes-keys-late.md): a flood in many groups makes keys late
 - [B2806](bugs/B2806-idle-groups-skew-the-turns.md): idle groups skewed the turns of busy ones
+- [B277-](bugs/B277-false-news-costs-traffic.md): false news of the uplink doubles an idle node's traffic (open)
+- [B2770](bugs/B2770-bridges-own-will-beats-a-later-connection.md): a will that the bridge publishes itself beats a later connection
+- [B2771](bugs/B2771-phone-keeps-a-marker-that-went-meanwhile.md): a TAK client keeps a marker that went while its server was down
+- [B2772](bugs/B2772-second-tak-server-forgets-what-it-held.md): a second TAK server forgets what it held
+- [B2773](bugs/B2773-record-lacks-a-conflict.md): a record lacks a put that its node told as a conflict
+- [B2774](bugs/B2774-small-faults-of-the-page.md): small faults of the page
 - [B2850](bugs/B2850-leave-without-its-second-copy.md): a leave from a named group was undone, although it should have had a second copy
 - [B2851](bugs/B2851-session-gives-up-a-message-that-is-fetched-late.md): a stored session lost kept messages that its node fetched after a restart
 - [B2852](bugs/B2852-anothers-disk-blinds-assign.md): one field device's damaged store hid every instruction
