@@ -40,7 +40,13 @@ public final class MqttFuzzer implements Groups {
 
   private final List<String> log = new ArrayList<>();
   private final Broker broker =
-      new Broker(log::add, this, () -> 0, new LocalTopics(List.of("l/#")), new Spare(0), RetainedRoom.ofThisProcess());
+      new Broker(
+          log::add,
+          this,
+          () -> 0,
+          new LocalTopics(List.of("l/#")),
+          new Spare(0),
+          RetainedRoom.ofThisProcess());
   private final Queue<Runnable> deliveries = new ArrayDeque<>();
   private final List<Throwable> unwritable = new ArrayList<>();
   private long seq;

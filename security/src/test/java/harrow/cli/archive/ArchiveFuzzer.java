@@ -11,6 +11,7 @@ import harrow.cli.front.Json;
 import harrow.client.Event;
 import harrow.client.Member;
 import harrow.client.Payload;
+import harrow.security.fuzz.Choices;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
@@ -31,6 +32,47 @@ public final class ArchiveFuzzer {
   private static final CsvMapper CSV = new CsvMapper().enable(CsvParser.Feature.WRAP_AS_ARRAY);
   private static final Member CY = Member.parse("cy/1");
 
+  private static final String KEPT =
+      "{'event':'kept','at_ms':3,'id':'cy.0123456789abcdef.1','from':'cy','proved':true,'sent_ms':1,";
+
+  private static final List<String> LINES =
+      List.of(
+          "{'event':'start','at_ms':1,'format':1,'group':'ops','recorder':'hq'}",
+          "{'event':'view','at_ms':2,'id':'v','members':['cy'],'missing':['bo']}",
+          KEPT + "'text':'go','cursor':'1'}",
+          KEPT + "'expires_ms':9,'file':{'name':'map','bytes':1,'sha256':'00'}}",
+          "{'event':'file','at_ms':4,'id':'cy.0123456789abcdef.1','reason':'none'}",
+          "{'event':'value','at_ms':5,'from':'cy','proved':true,'key':'k','stamp':'17'}",
+          "{'event':'message','at_ms':5,'id':'v#1','from':'cy','text':'go'}",
+          "{'event':'alive','at_ms':6,'asked_ms':5}",
+          "{'event':'unrecorded','at_ms':8,'since_ms':5,'reason':'away'}",
+          "{'event':'stop','at_ms':9,'reason':'stopped'}");
+
+  private static final List<String> FIELDS =
+      List.of(
+          ("event at_ms nth told_ms received_ms since_ms asked_ms sent_ms expires_ms format group"
+                  + " recorder id from proved text data key stamp file reason members cursor owed"
+                  + " late conflicts time sent until seen copy view")
+              .split(" "));
+
+  private static final List<String> VALUES =
+      List.of(
+          "null",
+          "true",
+          "-1",
+          "1e400",
+          "9223372036854775807",
+          "-9223372036854775808",
+          "''",
+          "'=1+1'",
+          "'..'",
+          "'/etc/passwd'",
+          "'\\u0000'",
+          "'\\ud800'",
+          "[]",
+          "[{'copy':'=1'}]",
+          "{'copy':'/etc/passwd','bytes':-1}");
+
   /** No input can hold it. */
   private static final String NEWS = UUID.randomUUID().toString();
 
@@ -39,7 +81,30 @@ public final class ArchiveFuzzer {
 
   private ArchiveFuzzer() {}
 
+  /** Few random bytes are lines of JSON, so after a zero byte the input chooses their fields. */
   public static void fuzzerTestOneInput(byte[] input) throws IOException {
+    take(input.length > 0 && input[0] == 0 ? compose(new Choices(input)) : input);
+  }
+
+  private static byte[] compose(Choices choices) throws IOException {
+    StringBuilder record = new StringBuilder();
+    for (choices.below(1); choices.remain(); ) {
+      ObjectNode line = (ObjectNode) JSON.readTree(choices.oneOf(LINES).replace('\'', '"'));
+      for (int changes = choices.below(4); changes > 0; changes--) {
+        String field = choices.oneOf(FIELDS);
+        switch (choices.below(4)) {
+          case 0 -> line.remove(field);
+          case 1 -> line.put(field, new String(choices.chunk(), UTF_8));
+          case 2 -> line.put(field, new String(choices.chunk(), UTF_8) + ".0123456789abcdef.1");
+          default -> line.set(field, JSON.readTree(choices.oneOf(VALUES).replace('\'', '"')));
+        }
+      }
+      record.append(line).append('\n');
+    }
+    return record.toString().getBytes(UTF_8);
+  }
+
+  private static void take(byte[] input) throws IOException {
     Files.write(FILE, input);
     try {
       var _ = export();
@@ -48,7 +113,8 @@ public final class ArchiveFuzzer {
       if (!refusal.getMessage().contains(DIRECTORY.toString())) {
         throw new AssertionError("the message names no record", refusal);
       }
-      check(Arrays.equals(wholeLines(input), wholeLines(Files.readAllBytes(FILE))), "it was changed");
+      check(
+          Arrays.equals(wholeLines(input), wholeLines(Files.readAllBytes(FILE))), "it was changed");
       return;
     }
     byte[] before = wholeLines(input);
