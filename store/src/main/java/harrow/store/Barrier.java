@@ -1,6 +1,7 @@
 package harrow.store;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,9 +42,9 @@ final class Barrier {
     return tickets != null && tickets.stream().allMatch(this::isOver);
   }
 
-  /** The same, and no member was passed over. */
-  boolean isWhole() {
-    return hasPassed() && past != null && exchange.echo.lacking(past).findAny().isEmpty();
+  /** The members whose disks hang, once it has passed. */
+  Stream<String> passedOver() {
+    return past == null ? Stream.empty() : exchange.echo.lacking(past);
   }
 
   /** The other members that have given all that they held, once it has passed. */

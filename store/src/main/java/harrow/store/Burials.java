@@ -102,8 +102,17 @@ final class Burials {
 
   /** Whether a tombstone, or a message that has been here and gone, shows it to be replaced. */
   boolean isReplaced(Feed feed, Post post) {
-    return posts.keys.isBuried(feed, post)
-        || Keys.covers(noted(feed, post), Keys.refOf(feed, post));
+    if (posts.keys.isBuried(feed, post)) {
+      return true;
+    }
+    List<Ref> ended = noted(feed, post);
+    return Keys.covers(ended, Keys.refOf(feed, post))
+        || ended.stream().anyMatch(ref -> isOfSuccessor(ref, feed.author));
+  }
+
+  private boolean isOfSuccessor(Ref ref, Credential author) {
+    return posts.feeds.find(ref.of(author.name())) instanceof Feed its
+        && Keys.succession(its.author, author) > 0;
   }
 
   private List<Ref> noted(Feed feed, Post post) {

@@ -279,12 +279,16 @@ final class Feed {
         ? fingerprintOfNone(expiredSeq)
             ^ sum
             ^ (replaced.areInDoubt() || awaitsWord() ? id.low() : 0)
-        : id.high() ^ extent.addendum.fingerprint() ^ mix(id.low() * extent.lastSeq);
+        : fingerprintOfExtent();
+  }
+
+  private long fingerprintOfExtent() {
+    return id.high() ^ extent.addendum.fingerprint() ^ mix(id.low() * extent.lastSeq);
   }
 
   /** That of a copy without messages, of which that one is the last to have gone. */
   long fingerprintOfNone(long goneSeq) {
-    return id.high() ^ mix(id.low() - goneSeq) ^ extent.addendum.fingerprint();
+    return fingerprintOfExtent() ^ mix(id.low() - goneSeq);
   }
 
   /** SplitMix64's finalizer. */

@@ -106,6 +106,7 @@ final class FeedReply {
         && lacking.isEmpty()
         && word.replaced().isEmpty()
         && expiredSeq <= theirs.expiredSeq()
+        && !goesFurther(feed, theirs)
         && !theirs.dormant()) {
       return true;
     }
@@ -150,6 +151,14 @@ final class FeedReply {
       return false;
     }
     return hasGivenAll;
+  }
+
+  /** Even one that cannot be given must be heard of, or a later one would skip it with no gap. */
+  private boolean goesFurther(Feed feed, Holding theirs) {
+    long lastSeq = feed.extent.lastSeq;
+    return lastSeq > theirs.lastSeq()
+        && !feed.inFlight.contains(lastSeq)
+        && !comingLive.getOrDefault(feed.id, new Spans()).contains(lastSeq);
   }
 
   private void give(Feed feed, long from, long to) {

@@ -9,10 +9,11 @@ import harrow.store.kept.Spans;
  * What an asker says of one feed (H4).
  *
  * @param unwanted the numbers that it has had, and any that it leaves to its other asks
+ * @param lastSeq the last number that it has heard of
  * @param dormant whether it wants to hear of the feed even if it lacks nothing
  * @param fingerprint that of the whole feed, if more windows may follow
  */
-record Holding(Digest feed, Spans unwanted, long expiredSeq, boolean dormant, long fingerprint) {
+record Holding(Digest feed, Spans unwanted, long lastSeq, long expiredSeq, boolean dormant, long fingerprint) {
   /** Two more ranges leave out what lies before and after a window. */
   private static final int WINDOW_RANGES = Spans.MAX_SPANS - 2;
 
@@ -31,6 +32,7 @@ record Holding(Digest feed, Spans unwanted, long expiredSeq, boolean dormant, lo
     return new Holding(
         feed.id,
         unwanted,
+        feed.extent.lastSeq,
         feed.expiredSeq,
         feed.isDormant(nowUs) || feed.mayBeStale || feed.awaitsWord(),
         needsWindows(feed) ? feed.fingerprint(true) : 0);
@@ -52,7 +54,7 @@ record Holding(Digest feed, Spans unwanted, long expiredSeq, boolean dormant, lo
   void write(Writer out) {
     feed.write(out);
     unwanted.write(out);
-    out.number(expiredSeq).flag(dormant).flag(fingerprint != 0);
+    out.number(lastSeq).number(expiredSeq).flag(dormant).flag(fingerprint != 0);
     if (fingerprint != 0) {
       out.id(fingerprint);
     }
@@ -62,6 +64,7 @@ record Holding(Digest feed, Spans unwanted, long expiredSeq, boolean dormant, lo
     return new Holding(
         Digest.read(in),
         Spans.read(in),
+        in.upTo(Spans.MAX_SEQ),
         in.upTo(Spans.MAX_SEQ),
         in.flag(),
         in.flag() ? in.id() : 0);

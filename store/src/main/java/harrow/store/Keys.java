@@ -39,7 +39,7 @@ final class Keys {
   private static final int MAX_EXPIRED = 16 << 10;
 
   /** This node's last message with a key, once that has expired, and all that it stood for. */
-  private record Expired(long feed, List<Ref> names) {}
+  private record Expired(long timeUs, long feed, List<Ref> names) {}
 
   private final Records records;
   private final Feeds feeds;
@@ -201,7 +201,7 @@ final class Keys {
     Ref rival = null;
     if (expired(key) instanceof Expired last) {
       isReplaced =
-          (feeds.find(last.feed) instanceof Feed its && isOfThisRun(its) && !isOfThisRun(feed))
+          (feeds.find(last.feed) instanceof Feed its && isSurelyLater(its, last.timeUs, feed, lost))
               || covers(last.names, refOf(feed, lost));
       if (!last.names.isEmpty() && !covers(namesOf(feed, lost), last.names.getFirst())) {
         rival = last.names.getFirst();
@@ -213,10 +213,10 @@ final class Keys {
         isReplaced |=
             held.row().dueUs() < untilUs
                 || !its.header.recipients().equals(feed.header.recipients());
-      } else if (isSurelyLater(its, held.post(), feed, lost)) {
+      } else if (isSurelyLater(its, held.post().timeUs(), feed, lost)) {
         isReplaced = true;
       } else if (!replaces(feed, lost, its, held.post()) && !isBuried(its, held.post())) {
-        if (isSurelyLater(feed, lost, its, held.post())) {
+        if (isSurelyLater(feed, lost.timeUs(), its, held.post())) {
           bury(its, held.post(), refOf(feed, lost), held.row().dueUs());
         } else {
           rival = refOf(its, held.post());
@@ -233,8 +233,8 @@ final class Keys {
     }
   }
 
-  private boolean isSurelyLater(Feed feed, Post post, Feed itsFeed, Post other) {
-    return isOfThisRun(feed) && (!isOfThisRun(itsFeed) || post.timeUs() > other.timeUs());
+  private boolean isSurelyLater(Feed feed, long timeUs, Feed itsFeed, Post other) {
+    return isOfThisRun(feed) && (!isOfThisRun(itsFeed) || timeUs > other.timeUs());
   }
 
   private boolean isOfThisRun(Feed feed) {
@@ -276,8 +276,7 @@ final class Keys {
       return null;
     }
     Reader in = new Reader(note);
-    var _ = in.id();
-    Expired last = new Expired(in.id(), new ArrayList<>());
+    Expired last = new Expired(in.id(), in.id(), new ArrayList<>());
     while (in.remaining() > 0) {
       last.names.add(Ref.read(in));
     }

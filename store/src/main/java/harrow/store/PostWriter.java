@@ -1,5 +1,7 @@
 package harrow.store;
 
+import java.util.Comparator;
+import java.util.Collections;
 import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.crypto.Identity;
@@ -327,6 +329,32 @@ public final class PostWriter {
     return Math.clamp(context.storage().wallUs(), 1, LATEST_START_US);
   }
 
+  private static Lineage.@Nullable Ref refBeside(Feed feed, @Nullable Feed other) {
+    return other == null || other.equals(feed)
+        ? null
+        : new Lineage.Ref(other.header.nonce(), Math.max(other.had.last(), other.extent.lastSeq));
+  }
+
+  /**
+   * The latest other feed that will still hold a message once that key is replaced. Every keyed
+   * message names it, since a reader may never get the one that named it first.
+   */
+  private @Nullable Feed lastToStand(Feed feed, String key) {
+    String self = me.get().name();
+    List<Feed> others =
+        posts.feeds.of(self).stream()
+            .filter(own -> own.count > 0 && !own.equals(feed) && !posts.feeds.isVoid(own))
+            .toList();
+    List<Feed> losing =
+        others.isEmpty()
+            ? List.of()
+            : posts.keys.held(self, key).stream().map(HeldPost::feed).toList();
+    return others.stream()
+        .filter(own -> own.count > Collections.frequency(losing, own))
+        .max(Comparator.comparingLong(own -> own.latestUs))
+        .orElse(null);
+  }
+
   private Post append(Open to, Body body) {
     return append(to, body, 0);
   }
@@ -345,9 +373,7 @@ public final class PostWriter {
 
     long previousUs = last == null ? 0 : last.latestUs;
     Lineage.Ref previous =
-        last == null || last.equals(feed)
-            ? null
-            : new Lineage.Ref(last.header.nonce(), Math.max(last.had.last(), last.extent.lastSeq));
+        body.key().isEmpty() ? refBeside(feed, last) : refBeside(feed, lastToStand(feed, body.key()));
     long leftUs = body.keepS() * SECOND - ageUs;
     List<Lineage.Ref> replaced =
         body.key().isEmpty()

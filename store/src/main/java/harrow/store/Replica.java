@@ -1,5 +1,6 @@
 package harrow.store;
 
+import java.util.function.Predicate;
 import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.station.Agenda.SECOND;
@@ -275,17 +276,18 @@ public final class Replica {
 
   /** A reader's first read. */
   public Page read(long cursor, long maxBytes) {
-    return read(cursor, maxBytes, 0);
+    return read(cursor, maxBytes, 0, _ -> true);
   }
 
   /**
    * Reads the values that arrived after the cursor, up to about that many bytes.
    *
    * @param earlier the last page's barrier, or 0 to wait for what the view holds now
+   * @param isAwaited whether a device was in the view in which the reader began to wait
    */
-  public Page read(long cursor, long maxBytes, long earlier) {
+  public Page read(long cursor, long maxBytes, long earlier, Predicate<String> isAwaited) {
     long barrier = earlier == 0 ? readers.takeNumber() : earlier;
-    boolean isServed = readers.isServed(barrier);
+    ReadBarriers.Progress progress = readers.progressOf(barrier, isAwaited);
     List<Value> values = new ArrayList<>();
     long[] weight = {0};
     long end =
@@ -301,12 +303,12 @@ public final class Replica {
         end,
         barrier,
         weight[0] < maxBytes,
-        isServed
+        progress == ReadBarriers.Progress.SERVED
             && reported == Gathered.RECORDS
             && exchange.gathered() == Gathered.RECORDS
             && !records.refusesValues
             && !records.shelf.hasDamaged(),
-        trouble() == null && (awaitsHungDisk || (!isServed && readers.awaitsHungDisk()))
+        trouble() == null && (awaitsHungDisk || progress == ReadBarriers.Progress.AWAITS_HUNG_DISK)
             ? AWAITS_OTHERS_DISK
             : trouble());
   }

@@ -17,7 +17,7 @@ class HuntTest {
     return LongStream.concat(
         LongStream.rangeClosed(1, 16),
         LongStream.of(
-            31, 209, 366, 442, 738, 747, 1139, 1866, 3137, 3763, 10545, 22000946, 22002501));
+            31, 209, 366, 442, 738, 747, 1139, 1866, 3137, 3763, 10545, 52022, 52090, 22000946, 22002202, 22002501, 22002656));
   }
 
   @ParameterizedTest(name = "seed {0}")

@@ -107,6 +107,7 @@ final class GroupStore {
   void onView() {
     kept.reportMissed();
     desk.jobs.tell(group, Replica::onView);
+    watches.values().forEach(Watch::onView);
   }
 
   void onLeft() {

@@ -1,5 +1,7 @@
 package harrow.node.clients;
 
+import java.util.function.Predicate;
+import harrow.protocol.api.Event;
 import harrow.node.clients.StoreNotice.Mark;
 import harrow.store.Replica;
 import java.util.List;
@@ -11,6 +13,8 @@ final class Watch extends PageFeed<Replica.Page> {
   private final Session session;
   private long cursor;
   private long barrier;
+  /** The view in which its wait began. The store may hear of the watch only in a later one. */
+  private Event.@Nullable View began;
 
   /** Whether the page that is being read can show that the client has caught up. */
   private boolean isOfPresentWait;
@@ -25,10 +29,19 @@ final class Watch extends PageFeed<Replica.Page> {
     this.session = session;
     session.setAwaited(this, true);
     tell(Mark.SNAPSHOT_BEGIN);
+    onView();
+  }
+
+  void onView() {
+    if (began == null && !desk.switchboard.awaitsMembership(session, group)) {
+      began = desk.openView(group);
+    }
   }
 
   void catchUpAgain() {
     barrier = 0;
+    began = null;
+    onView();
     isOfPresentWait = false;
     caughtUp = false;
     failure = null;
@@ -52,7 +65,12 @@ final class Watch extends PageFeed<Replica.Page> {
     // That an earlier membership had caught up says nothing of the one that this client will have.
     isOfPresentWait = !desk.switchboard.awaitsMembership(session, group);
     long awaited = barrier;
-    return replica -> replica.read(after, maxBytes, awaited);
+    onView();
+    Predicate<String> isAwaited =
+        began instanceof Event.View view
+            ? device -> view.members().stream().map(GroupKept::nameOf).anyMatch(device::equals)
+            : _ -> true;
+    return replica -> replica.read(after, maxBytes, awaited, isAwaited);
   }
 
   @Override

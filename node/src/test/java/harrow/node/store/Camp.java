@@ -178,7 +178,7 @@ final class Camp implements AutoCloseable {
 
     /** All of it, as read by a watcher that has waited since this run's first page. */
     Replica.Page page() {
-      Replica.Page page = with(replica -> replica.read(0, Long.MAX_VALUE, barrier));
+      Replica.Page page = with(replica -> replica.read(0, Long.MAX_VALUE, barrier, _ -> true));
       barrier = page.barrier();
       return page;
     }

@@ -195,6 +195,20 @@ class EmptiedAuthorTest extends KeptCamp {
     assertOnlyTheLaterStands();
   }
 
+  @Test
+  void alsoIfTheLaterHasExpiredByThen() throws IOException {
+    deliver(ana, send(ana, "go", HOUR_S, "order"), bo);
+    replaceStore("lost");
+    send(ana, "cancel", 10, "order");
+    skip(20);
+    camp.link(ana, bo);
+    camp.settle();
+    camp.settle();
+
+    assertThat(held(ana)).isEmpty();
+    assertThat(held(bo)).isEmpty();
+  }
+
   private void sendAroundAReplacementOfTheStore() throws IOException {
     deliver(ana, send(ana, "go", HOUR_S, "order"), bo);
     replaceStore("lost");

@@ -101,6 +101,24 @@ class ReissueTest extends KeptCamp {
     assertThat(cy.values()).containsEntry("ford", "closed");
   }
 
+  /** Nobody here has heard of the lost device's revocation. */
+  @Test
+  void aLostOnesKeyStaysReplacedOnceItsSuccessorsMessageHasExpired() {
+    deliver(ana, send(ana, "go", HOUR_S, "order"), bo);
+    ana.kill();
+    var _ = EarlierAuthority.revoke(camp.ca, "ana");
+    Node again = camp.node("ana");
+    meet(List.of(again, cy), List.of());
+    deliver(again, send(again, "cancel", 10, "order"), cy);
+    again.kill();
+    skip(20);
+
+    meet(List.of(bo, cy), List.of());
+    camp.link(bo, cy);
+    camp.settle();
+    assertThat(held(cy)).isEmpty();
+  }
+
   @Test
   void itsStoreOpensWhoeverHasIssuedItAgain() {
     Node first = issueDi();

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * The messages in its author's other feeds that a message names (H1). Within a feed the numbers say
  * as much.
  *
- * @param previous its author's last message, if that is in another feed
+ * @param previous its author's last message, if that is in another feed. A keyed message names the
+ *     last of the latest other feed that it leaves a message in, however many have come since.
  * @param replaces for each of the last feeds in which its key was used, the last message with it
  * @param lastUs the time of the last message of its author that its disk knew of, if that is not
  *     {@link Post#previousUs}, which leaves out what no reader should wait for
