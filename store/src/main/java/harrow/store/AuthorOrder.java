@@ -80,6 +80,7 @@ final class AuthorOrder {
   private final Reach reach;
 
   private final KeptGaps gaps;
+  private final DoubtedRepeats doubts;
   private final Parity parity;
   private final Records records;
   private final PostStorage rows;
@@ -113,9 +114,11 @@ final class AuthorOrder {
       Omissions omissions,
       FarHolders farHolders,
       KeptGaps gaps,
+      DoubtedRepeats doubts,
       Parity parity) {
     this.parity = parity;
     this.gaps = gaps;
+    this.doubts = doubts;
     this.self = self;
     this.reach = reach;
     this.records = records;
@@ -152,7 +155,8 @@ final class AuthorOrder {
     if (waits.containsKey(author)
         || feed.inFlight.contains(post.seq())
         || !follows(feed, post)
-        || gaps.skipsAnEnd(feed, post, freshUntilUs)) {
+        || gaps.skipsAnEnd(feed, post, freshUntilUs)
+        || (late && doubts.isInDoubt(feed, post))) {
       Wait wait = await(author, late || post.seq() == 1 ? 0 : FIRST_GAP_US);
       wait.cameLive |= !late;
       wait.laterFromUs = Math.min(wait.laterFromUs, post.timeUs());
@@ -434,7 +438,8 @@ final class AuthorOrder {
         return false;
       }
       for (HeldPost held : page) {
-        if (held.feed().inFlight.contains(held.post().seq())) {
+        if (held.feed().inFlight.contains(held.post().seq())
+            || (held.late() && doubts.holds(held.feed(), held.post()))) {
           return false;
         }
         boolean follows =

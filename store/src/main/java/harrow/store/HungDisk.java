@@ -89,7 +89,7 @@ public final class HungDisk {
       if (poll.view() == view.id()
           && poll.asks(self, view.members())
           && poll.question() instanceof Listing.Question question
-          && !question.isOfAge()) {
+          && question.isOfListing()) {
         byte[] answer = new Writer(Long.BYTES).id(poll.id()).toBytes();
         outputs.send(
             group,

@@ -1,5 +1,6 @@
 package harrow.store;
 
+import java.util.Optional;
 import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.protocol.api.Belonging;
@@ -88,6 +89,20 @@ public final class Kept {
       if (posts().feeds.find(id) instanceof Feed feed) {
         posts().omissions.onAge(feed, seq, ageMs);
       }
+    }
+
+    @Override
+    public Optional<Boolean> isSurelyRepeat(Digest id, long seq) {
+      return posts().feeds.find(id) instanceof Feed feed && feed.had.contains(seq)
+          ? Optional.of(
+              posts().find(feed, seq) instanceof HeldPost held
+                  && posts().repeats.isSurelyRepeat(feed, held.post()))
+          : Optional.empty();
+    }
+
+    @Override
+    public void onRepeat(Digest id, long seq, String member, boolean isSure) {
+      posts().doubts.onWord(id, seq, member, isSure);
     }
 
     @Override

@@ -32,6 +32,19 @@ record Listing(
       return new Question(asker, Math.max(1, ageUs), 0);
     }
 
+    /** Asks for no listing, but whether the polled message is surely a repeat (H14). */
+    static Question ofRepeat(String asker) {
+      return new Question(asker, 0, 0);
+    }
+
+    boolean isOfRepeat() {
+      return upToUs == 0 && afterUs == 0;
+    }
+
+    boolean isOfListing() {
+      return upToUs > 0;
+    }
+
     boolean isOfAge() {
       return upToUs == 0 && afterUs > 0;
     }

@@ -46,6 +46,7 @@ final class Posts {
   final Parity parity;
   final Tokens tokens;
   final Repeats repeats;
+  final DoubtedRepeats doubts;
   final Attachments attachments = new Attachments(this);
   private final Replicas.Context context;
   private final Reach reach;
@@ -74,6 +75,7 @@ final class Posts {
     parity = new Parity(records);
     tokens = new Tokens(this, recollection, context.limits());
     repeats = new Repeats(records, context.limits());
+    doubts = new DoubtedRepeats(this, reach);
     timeOff = new TimeOff(this);
     farHolders = new FarHolders(this, reach);
     amendments = new Amendments(context, this);
@@ -91,6 +93,7 @@ final class Posts {
             omissions,
             farHolders,
             gaps,
+            doubts,
             parity);
     dueUs = rows.nextDueUs();
     records.savedClock.load();
@@ -425,7 +428,7 @@ final class Posts {
     long nowUs = records.nowUs();
     owesOffer |= amendments.advance();
     long nextUs = Math.min(omissions.advance(), order.advance());
-    nextUs = Math.min(nextUs, farHolders.takeDueUs());
+    nextUs = Math.min(nextUs, Math.min(farHolders.takeDueUs(), doubts.advance()));
     nextUs = feeds.notes.sweep() ? nowUs : nextUs;
     nextUs = timeOff.advance() ? nowUs : nextUs;
     dueUs = Math.min(dueUs, order.takeDueUs());

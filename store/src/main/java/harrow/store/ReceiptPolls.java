@@ -1,5 +1,7 @@
 package harrow.store;
 
+import static harrow.protocol.wire.MalformedException.require;
+import java.util.Optional;
 import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.station.Agenda.SECOND;
@@ -44,6 +46,7 @@ final class ReceiptPolls {
   private static final int LISTING = 0;
 
   private static final int AGE = 1;
+  private static final int REPEAT = 2;
 
   /** Whoever asks this node's own polls, and has what those of others ask for. */
   interface Client {
@@ -59,6 +62,11 @@ final class ReceiptPolls {
     long ageMsOf(Digest feed, long seq);
 
     void onAge(Digest feed, long seq, long ageMs);
+
+    /** It is empty until that message has come. */
+    Optional<Boolean> isSurelyRepeat(Digest feed, long seq);
+
+    void onRepeat(Digest feed, long seq, String member, boolean isSure);
   }
 
   /** It came from no neighbour if it is this node's own. */
@@ -144,6 +152,11 @@ final class ReceiptPolls {
             true);
   }
 
+  /** Asks those members whether they know that message for a repeat. */
+  void askIfRepeat(Digest feed, long seq, Predicate<String> whom) {
+    var _ = ask(feed, seq, whom, Listing.Question.ofRepeat(me.name()), true);
+  }
+
   private int ask(
       Digest feed,
       long seq,
@@ -178,7 +191,7 @@ final class ReceiptPolls {
     List<Partner> asked =
         onward.stream().filter(partner -> message.asks(partner.neighbour.name(), members)).toList();
     if (poll.question != null) {
-      onward = poll.question.isOfAge() ? onward : towards(places, onward);
+      onward = poll.question.isOfListing() ? towards(places, onward) : onward;
     }
     (asked.size() == places.cardinality() ? asked : onward)
         .forEach(partner ->
@@ -247,6 +260,11 @@ final class ReceiptPolls {
         if (ageMs * MS > poll.question.afterUs()) {
           poll.answer(new Writer(16).id(id).u8(AGE).number(ageMs).toBytes());
         }
+      } else if (poll.question != null && poll.question.isOfRepeat()) {
+        client
+            .isSurelyRepeat(poll.feed, poll.seq)
+            .map(isSure -> new Writer(64).id(id).u8(REPEAT).text(me.name()).flag(isSure).toBytes())
+            .ifPresent(poll::answer);
       } else if (poll.question != null) {
         Writer out = new Writer(128).id(id);
         if (client.answer(poll.question) instanceof Listing listing) {
@@ -267,6 +285,12 @@ final class ReceiptPolls {
       if (poll.from == null && poll.question != null && poll.question.isOfAge()) {
         // An earlier build answers with a listing.
         client.onAge(poll.feed, poll.seq, in.skips(AGE) ? LiveRecord.readAgeMs(in) : 0);
+      } else if (poll.from == null && poll.question != null && poll.question.isOfRepeat()) {
+        require(in.skips(REPEAT), "not what was asked");
+        String member = in.text();
+        if (exchange.view().members().contains(member)) {
+          client.onRepeat(poll.feed, poll.seq, member, in.flag());
+        }
       } else if (poll.from == null && poll.question != null) {
         client.onListing(poll.feed, poll.question, in.skips(LISTING) ? Listing.read(in) : null);
       } else if (poll.from == null) {

@@ -1,5 +1,7 @@
 package harrow.store;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
 import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.protocol.wire.Reader;
@@ -97,9 +99,54 @@ final class Repeats {
    */
   private boolean isSameUse(Post post, Use use) {
     long keepS = use.timeUs < post.timeUs() ? use.keepS : post.body().keepS();
-    boolean isRecent = records.wallUs() - use.cameWallUs < use.keepS * SECOND + Tokens.GRACE_US;
-    return (records.nowUs() < use.sureUntilUs && isRecent)
+    return surelyLasts(use)
         || Math.abs(post.timeUs() - use.timeUs) < keepS * SECOND + Tokens.GRACE_US;
+  }
+
+  private boolean surelyLasts(Use use) {
+    return records.nowUs() < use.sureUntilUs && isRecent(use);
+  }
+
+  private boolean isRecent(Use use) {
+    return records.wallUs() - use.cameWallUs < use.keepS * SECOND + Tokens.GRACE_US;
+  }
+
+  /** Whether the wall clock takes a use that came before that message to last still. */
+  boolean mayBeRepeat(Feed feed, Post post) {
+    return earlierUses(feed, post).values().stream().anyMatch(this::isRecent);
+  }
+
+  /** Whether the uptime shows that too. */
+  boolean isSurelyRepeat(Feed feed, Post post) {
+    return earlierUses(feed, post).values().stream().anyMatch(this::surelyLasts);
+  }
+
+  /** A member's uptime shows it. Returns whether the wall clock agrees. */
+  boolean confirm(Feed feed, Post post) {
+    for (Map.Entry<Long, Use> each : earlierUses(feed, post).entrySet()) {
+      if (isRecent(each.getValue())) {
+        noteFile(each.getKey(), each.getValue(), post);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Those whose notes come before its own, by their ids. So no two messages hide each other. */
+  private Map<Long, Use> earlierUses(Feed feed, Post post) {
+    if (!post.body().hasToken() || !post.body().key().isEmpty()) {
+      return Map.of();
+    }
+    Map<Long, Use> uses = new LinkedHashMap<>();
+    for (long id : idsFrom(firstIdOf(feed, post))) {
+      if (read(feed, id) instanceof Use use) {
+        if (use.message.equals(feed.idOf(post.seq()))) {
+          break;
+        }
+        uses.put(id, use);
+      }
+    }
+    return uses;
   }
 
   private void noteFile(long id, Use use, Post repeat) {

@@ -1,5 +1,6 @@
 package harrow.node.store;
 
+import java.util.List;
 import static harrow.protocol.station.Agenda.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -28,9 +29,25 @@ class RebootedRecipientTest extends KeptCamp {
 
   /** By its uptime, cy knows that the token has not run out. */
   @Test
-  @OpenBug(id = "B2186", failsWith = "(?s)both copies.*\"go\", \"go\"")
   void orBesideAHolderThatHasNotRebooted() throws IOException {
     assertToldOnce(48L * HOUR_S * SECOND, bo, cy);
+  }
+
+  /** Bo was off for two days, and its clock stood still. */
+  @Test
+  void aTrueReuseIsToldAgainBesideSuchAHolder() {
+    LivePost first = sendOnce();
+    List.of(bo, cy).forEach(holder -> deliver(ana, first, holder));
+    bo.kill();
+    skip(48L * HOUR_S);
+    bo.wallErrorUs = -48L * HOUR_S * SECOND;
+    bo.reboot();
+    meet(List.of(ana, bo, cy), List.of());
+    var _ = sendOnce();
+    camp.link(ana, bo, cy);
+    camp.runFor(15 * SECOND);
+
+    assertThat(told(bo)).containsExactly("go", "go");
   }
 
   private void assertToldOnce(long authorsErrorUs, Node... holders) throws IOException {
