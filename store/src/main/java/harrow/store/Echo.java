@@ -40,17 +40,26 @@ final class Echo {
    * Some members of a view, by their places in it, who gave their records in that view or later.
    *
    * @param hung those who said instead that their disks hang or are damaged
+   * @param isWhole whether no branch was left out for being late
    */
-  record Sources(long view, BitSet members, BitSet hung) {
-    static final Sources NONE = new Sources(0, new BitSet(), new BitSet());
+  record Sources(long view, BitSet members, BitSet hung, boolean isWhole) {
+    static final Sources NONE = of(0, new BitSet());
+
+    static Sources of(long view, BitSet members) {
+      return new Sources(view, members, new BitSet(), false);
+    }
+
+    Sources withoutSome() {
+      return new Sources(view, members, hung, false);
+    }
 
     /** A plain bitmap always fits an offer's one piece, as runs might not. */
     void write(Writer out) {
       out.id(view).blob(members.toByteArray());
     }
 
-    static Sources read(Reader in) {
-      return new Sources(in.id(), BitSet.valueOf(in.blob()), new BitSet());
+    static Sources read(Reader in, boolean isWhole) {
+      return new Sources(in.id(), BitSet.valueOf(in.blob()), new BitSet(), isWhole);
     }
   }
 
@@ -63,6 +72,8 @@ final class Echo {
   /** The number of the latest view in which each member gave its records, by whatever way. */
   private final Map<String, Long> gaveIn = new HashMap<>();
 
+  /** The number of the view since which each member has been in all of them. */
+  private final Map<String, Long> cameIn = new HashMap<>();
   private Past first = Past.NONE;
   private Set<String> members = Set.of();
 
@@ -81,6 +92,8 @@ final class Echo {
     views.add(new Past(present().number + 1, view.id(), view.members(), nowUs.getAsLong()));
     first = views.size() == 1 ? present() : first;
     members = Set.copyOf(view.members());
+    cameIn.keySet().retainAll(members);
+    members.forEach(member -> cameIn.putIfAbsent(member, present().number));
     while (views.size() > MAX_VIEWS
         || (views.size() > LEAST_VIEWS && views.get(1).enteredUs < nowUs.getAsLong() - MEMORY_US)) {
       views.removeFirst();
@@ -95,6 +108,7 @@ final class Echo {
     views.clear();
     first = Past.NONE;
     members = Set.of();
+    cameIn.clear();
     onLoss();
   }
 
@@ -102,6 +116,10 @@ final class Echo {
   void onLoss() {
     gaveIn.clear();
     heard = List.of();
+  }
+
+  boolean isMember(String device) {
+    return members.contains(device);
   }
 
   Past first() {
@@ -160,12 +178,27 @@ final class Echo {
 
   /** Whether each of those has said instead that its disk hangs. */
   boolean lacksOnlyHung(Past view) {
+    return lacking(view).allMatch(hungSince(view)::contains);
+  }
+
+  /**
+   * Whether one of those, besides that one, has stayed, has a disk that answers, and has given
+   * nothing since it came. What the others have put meanwhile has come live.
+   */
+  boolean awaitsStranger(Past view, String besides) {
+    Set<String> hung = hungSince(view);
+    return lacking(view)
+        .filter(name -> !name.equals(besides) && !hung.contains(name))
+        .anyMatch(name -> cameIn.get(name) instanceof Long came && came <= view.number && gaveIn.getOrDefault(name, 0L) < came);
+  }
+
+  private Set<String> hungSince(Past view) {
     List<Sources> recent =
         heard.stream()
             .filter(part -> !part.hung().isEmpty())
             .filter(part -> find(part.view()) instanceof Past its && its.number >= view.number)
             .toList();
-    return lacking(view).allMatch(namesIn(recent, Sources::hung)::contains);
+    return namesIn(recent, Sources::hung);
   }
 
   /** The other members of that view that have given their records since. */
@@ -190,13 +223,13 @@ final class Echo {
         parts.stream().mapToInt(part -> rankOf(part.view())).reduce(views.size() - 1, Math::min);
     Past view = views.get(oldest);
     return new Sources(
-        view.id(), placesIn(view, heardIn(parts)), placesIn(view, namesIn(parts, Sources::hung)));
+        view.id(), placesIn(view, heardIn(parts)), placesIn(view, namesIn(parts, Sources::hung)), parts.stream().allMatch(Sources::isWhole));
   }
 
   /** Stands for a member whose disk hangs or is damaged. */
   Sources ofHung(String member) {
     return new Sources(
-        views.getLast().id(), new BitSet(), placesIn(views.getLast(), Set.of(member)));
+        views.getLast().id(), new BitSet(), placesIn(views.getLast(), Set.of(member)), true);
   }
 
   private static BitSet placesIn(Past view, Set<String> names) {

@@ -46,6 +46,7 @@ final class Exchange {
 
   final Echo echo;
   private final SecondEcho second;
+  private final Newcomers newcomers;
 
   /**
    * What each is offered. A sum takes as long as the view is large, so it is kept for its terms.
@@ -69,6 +70,7 @@ final class Exchange {
     this.records = records;
     echo = new Echo(context.identity().name(), records::nowUs);
     second = new SecondEcho(context.identity().name(), partners);
+    newcomers = new Newcomers(records, echo);
     detours = new Detours(context, records, partners);
   }
 
@@ -88,6 +90,7 @@ final class Exchange {
     epoch += isMember() ? 0 : 1;
     this.view = view;
     echo.onView(view);
+    newcomers.onView(kept.get().belonging());
     second.onView(view);
     sums.clear();
     partials.clear();
@@ -109,6 +112,7 @@ final class Exchange {
     partners.clear();
     view = NO_VIEW;
     echo.onLeft();
+    newcomers.onLeft();
     second.onLeft();
     sums.clear();
     partials.clear();
@@ -176,6 +180,7 @@ final class Exchange {
     partners.forEach(partner -> partner.filePull.advance());
     long nextUs = NEVER;
     for (Partner partner : partners) {
+      partner.isEarly = !partner.hasEchoed() && newcomers.isEarly(partner.neighbour.name());
       nextUs = Math.min(nextUs, partner.answer());
       boolean gainedFiles = partner.filePull.takeGain();
       if (partner.pull.takeGain() || gainedFiles) {
@@ -216,7 +221,11 @@ final class Exchange {
                 && !view.branches().contains(name)
                 && !detours.isHub(name)
                 && partners.stream().noneMatch(Partner::isFailing));
-    long partialsUs = echo.from(partner.awaitsEchoOf).enteredUs() + ECHO_US;
+    long heldUs =
+        partner.isEarly && !endsEcho
+            ? newcomers.heldUntilUs(name, sourcesBeyond(partner, true), others(partner).toList())
+            : 0;
+    long partialsUs = Math.max(heldUs, echo.from(partner.awaitsEchoOf).enteredUs() + ECHO_US);
     boolean waits = !endsEcho && records.nowUs() < partialsUs;
     Echo.Sources sum = endsEcho ? alone(partner, failing) : sourcesBeyond(partner, waits);
     long nextUs = waits ? partialsUs : NEVER;
@@ -230,6 +239,9 @@ final class Exchange {
       }
     }
     Gathered beyond = waits ? gatheredBeyond(partner) : Gathered.RECORDS;
+    if (beyond == Gathered.RECORDS && records.nowUs() < heldUs) {
+      beyond = Gathered.CLOCKS;
+    }
     if (beyond == Gathered.RECORDS && echo.find(sum.view()) instanceof Echo.Past summed) {
       partner.awaitsEchoOf = Math.max(partner.awaitsEchoOf, summed.number() + 1);
     }
@@ -357,9 +369,11 @@ final class Exchange {
       sums.clear();
     }
     List<Echo.Sources> parts = sourcesOf(others(receiver)).stream().filter(wanted).toList();
-    return parts.stream().allMatch(echo::counts)
-        ? sums.computeIfAbsent(receiver, _ -> echo.sum(parts))
-        : Echo.Sources.NONE;
+    if (!parts.stream().allMatch(echo::counts)) {
+      return Echo.Sources.NONE;
+    }
+    Echo.Sources sum = sums.computeIfAbsent(receiver, _ -> echo.sum(parts));
+    return parts.size() < partners.size() - 1 ? sum.withoutSome() : sum;
   }
 
   private static Gathered higher(Gathered one, Gathered other) {

@@ -46,7 +46,7 @@ record Offer(
 
   @SuppressWarnings("EnumOrdinal")
   byte[] encode() {
-    Writer out = new Writer(64).number(session).number(gathered.ordinal());
+    Writer out = new Writer(64).number(session).number(2 * gathered.ordinal() + (sources.isWhole() ? 1 : 0));
     sources.write(out);
     clocks.writeFirst(out);
     out.list(fingerprints, (each, to) -> to.id(each));
@@ -64,10 +64,12 @@ record Offer(
     return out.toBytes();
   }
 
+  @SuppressWarnings("EnumOrdinal")
   static Offer read(Reader in) {
     long session = in.number();
-    Gathered gathered = in.oneOf(Gathered.values());
-    Echo.Sources sources = Echo.Sources.read(in);
+    int stage = in.upTo(2 * Gathered.values().length - 1);
+    Gathered gathered = Gathered.values()[stage / 2];
+    Echo.Sources sources = Echo.Sources.read(in, stage % 2 == 1);
     Clocks clocks = Clocks.readFirst(in);
     List<Long> fingerprints = in.list(MAX_KINDS, Reader::id);
     boolean failing = in.flag();

@@ -142,7 +142,7 @@ final class Outsiders {
       nextUs = offerUs;
     }
     // Such an offer has a state in place of a view.
-    var vouched = new Echo.Sources(vouching.vouched(), new BitSet(), new BitSet());
+    var vouched = Echo.Sources.of(vouching.vouched(), new BitSet());
     for (Partner partner : partners) {
       if (gives) {
         nextUs = Math.min(nextUs, partner.answer());

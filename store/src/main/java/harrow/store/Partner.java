@@ -58,6 +58,8 @@ final class Partner {
 
   /** Whether the running pulls have brought something. */
   boolean hasGiven;
+  /** See {@link Newcomers#isEarly}. */
+  boolean isEarly;
 
   private final Kept kept;
 
@@ -171,6 +173,10 @@ final class Partner {
   /** That of one kind in the last offer for which a pull has begun. */
   long pulledFingerprint(int kind) {
     return pulling == null ? 0 : fingerprint(pulling.fingerprints(), kind);
+  }
+
+  boolean hasEchoed() {
+    return hasEchoed;
   }
 
   boolean hasOffered() {
@@ -334,7 +340,16 @@ final class Partner {
     return asked.answer(
         records::nowUs,
         (serial, queries) ->
-            send(topic, serial, Reply.to(queries, records, kept, neighbour, hasEchoed)));
+            send(topic, serial, Reply.to(queries, records, kept, neighbour, mayHaveValues())));
+  }
+
+  /**
+   * Until this node has told it that it has the records beyond it, it may hold values that were
+   * replaced before a newcomer joined, and so gives a newcomer none (X16).
+   */
+  private boolean mayHaveValues() {
+    return hasEchoed
+        || !(isEarly || new Disclosure(records, kept.belonging(), neighbour.name()).isForNewcomer);
   }
 
   /** Once the last pull is over, begins one for the kinds in which the latest offer differs. */

@@ -115,14 +115,10 @@ final class Reply {
     maxBytes = asker.way() == Neighbour.Way.SLOW ? MAX_SLOW_BYTES : MAX_BYTES;
   }
 
-  /**
-   * Until this node {@code hasEchoed} to the asker that it has the records beyond it, it may hold
-   * values that were replaced before a newcomer joined, and so gives a newcomer none (X16).
-   */
   static byte[] to(
-      List<Query> queries, Records records, Kept kept, Neighbour asker, boolean hasEchoed) {
+      List<Query> queries, Records records, Kept kept, Neighbour asker, boolean mayHaveValues) {
     Reply reply = new Reply(records, kept, asker);
-    boolean givesValues = !reply.isForOutsider && (hasEchoed || !reply.disclosure.isForNewcomer);
+    boolean givesValues = !reply.isForOutsider && mayHaveValues;
     for (Query query : queries) {
       int differing = givesValues || !holdsValues(query.range()) ? reply.answer(query) : 0;
       if (reply.full) {

@@ -16,7 +16,7 @@ final class Search {
    * The last resort against a member that is in the view and gives nothing. It outlasts several
    * retries of an ask, and the wait for a detour.
    */
-  private static final long STUCK_US = 180 * SECOND;
+  static final long STUCK_US = 180 * SECOND;
 
   private final Reach reach;
   private Barrier barrier;

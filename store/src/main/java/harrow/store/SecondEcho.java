@@ -105,7 +105,7 @@ final class SecondEcho {
           entered.id() == view.id()
               ? echo.covers(
                   partners.stream()
-                      .map(each -> new Echo.Sources(view.id(), answeredBy(each, own), new BitSet()))
+                      .map(each -> Echo.Sources.of(view.id(), answeredBy(each, own)))
                       .toList())
               : echo.lacking(echo.afterFirst()).findAny().isEmpty();
     }

@@ -352,10 +352,13 @@ final class Camp implements AutoCloseable {
 
   /** All running nodes move to a new view, with the links that they have. */
   void nextView() {
-    List<Node> running = nodes.stream().filter(node -> node.running).toList();
+    nextView(nodes.stream().filter(node -> node.running).toList());
+  }
+
+  void nextView(List<Node> members) {
     view =
-        new Bulk.View(view.id() + 1, running.stream().map(node -> node.identity.name()).toList());
-    running.forEach(Node::report);
+        new Bulk.View(view.id() + 1, members.stream().map(node -> node.identity.name()).toList());
+    members.forEach(Node::report);
   }
 
   void cut(Node one, Node other) {

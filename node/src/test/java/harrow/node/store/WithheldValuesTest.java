@@ -11,7 +11,6 @@ import harrow.store.Held;
 import harrow.store.RecordKind;
 import harrow.store.Replica;
 import harrow.store.SignedRecord;
-import harrow.testing.OpenBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -208,7 +207,6 @@ class WithheldValuesTest {
   }
 
   @Test
-  @OpenBug(id = "B2551", failsWith = "pieces with a secret")
   void howeverSlowlyItCatchesUp() {
     Node away = missAClearing(true);
     Node later = arrive("later", away);
@@ -218,6 +216,49 @@ class WithheldValuesTest {
     camp.nextView();
     camp.link(hq, away);
     assertNoLeak(away, later);
+  }
+
+  @Test
+  void norOneThatCatchesUpThroughAnother() {
+    Node beside = arrive("beside", hq);
+    Node away = missAClearing(true);
+    camp.link(away, beside);
+    camp.nextView(List.of(away, beside));
+    camp.runFor(30 * SECOND);
+    Node later = arrive("later", beside);
+    long mendedUs = camp.nowUs + 40 * SECOND;
+    hq.tamper = piece -> camp.nowUs < mendedUs ? new byte[0] : piece;
+    camp.nextView();
+    camp.link(hq, away);
+    assertNoLeak(beside, later);
+  }
+
+  @Test
+  void aMemberThatGivesNothingKeepsValuesFromANewcomerForThreeMinutes() {
+    Node away = missAClearing(true);
+    Node later = arrive("later", away);
+    hq.tamper = _ -> new byte[0];
+    camp.nextView();
+    camp.link(hq, away, later);
+
+    camp.runFor(170 * SECOND);
+    assertThat(later.values()).isEmpty();
+    camp.runFor(30 * SECOND);
+    assertThat(later.values()).hasSize(SECRETS);
+  }
+
+  @Test
+  void butNotOneThatHasStayedSinceItGaveAll() {
+    radio.put("road", "open");
+    camp.nextView();
+    camp.settle();
+    radio.tamper = _ -> new byte[0];
+    Node later = arrive("later", hq);
+    camp.nextView();
+    camp.link(hq, later);
+
+    camp.runFor(5 * SECOND);
+    assertThat(later.values()).containsEntry("road", "open");
   }
 
   @Test
