@@ -29,7 +29,6 @@ final class Detours {
   private Set<String> bypasses = Set.of();
   private Set<String> hubs = Set.of();
   private long dialledUs;
-  private long neededInView;
 
   Detours(Replicas.Context context, Records records, List<Partner> partners) {
     this.context = context;
@@ -92,7 +91,7 @@ final class Detours {
   List<String> inPlaceOfThisNode(Partner receiver) {
     Stream<String> hub =
         partners.stream()
-            .filter(each -> !each.isFailing())
+            .filter(partners.stream().anyMatch(Partner::isSound) ? Partner::isSound : each -> !each.isFailing())
             .map(each -> each.neighbour)
             .sorted(Comparator.comparing(Neighbour::way).thenComparingLong(Neighbour::id))
             .limit(1)
@@ -110,15 +109,11 @@ final class Detours {
   }
 
   /**
-   * Whether others exchange through this node, and have a sound hub to take instead. Once one of
-   * them is unsound too it is needed for the rest of the view, or slow disks would take turns for
-   * ever.
+   * Whether others exchange through this node, and have a sound hub to take instead. That does not
+   * depend on whether other slow disks stand aside, or they would take turns for ever.
    */
-  boolean canSpareThisNode(long view) {
-    if (partners.stream().anyMatch(Partner::isFailing)) {
-      neededInView = view;
-    }
-    return partners.size() > 1 && neededInView != view;
+  boolean canSpareThisNode() {
+    return partners.size() > 1 && partners.stream().anyMatch(Partner::isSound);
   }
 
   boolean includes(String member) {

@@ -295,7 +295,7 @@ final class Exchange {
   }
 
   boolean canBeSpared() {
-    return detours.canSpareThisNode(view.id());
+    return detours.canSpareThisNode();
   }
 
   /** Whether all that it lacks of its first view lies on other members' disks that hang. */

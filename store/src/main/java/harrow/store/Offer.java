@@ -15,6 +15,7 @@ import java.util.List;
  * @param fingerprints one for each kind of record or feed, or none if the sender's disk cannot be
  *     read
  * @param failing whether the sender cannot store, or only slowly, and so is not to be waited for
+ * @param slow whether its commits take long, even if the others cannot do without it
  * @param detours whom to exchange with in its place
  * @param bypass whether the sender turns to the receiver to get around members that may not hold
  *     some kept messages (H5)
@@ -27,11 +28,14 @@ record Offer(
     Clocks clocks,
     List<Long> fingerprints,
     boolean failing,
+    boolean slow,
     List<String> detours,
     boolean bypass,
     SecondEcho.Round second) {
   static final int MAX_DETOURS = 8;
   private static final int MAX_KINDS = 16;
+  private static final int FAILING = 1;
+  private static final int SLOW = 2;
 
   /** The stages of an echo over the group's tree. Each includes those before it. */
   enum Gathered {
@@ -50,7 +54,7 @@ record Offer(
     sources.write(out);
     clocks.writeFirst(out);
     out.list(fingerprints, (each, to) -> to.id(each));
-    out.flag(failing).list(detours, (each, to) -> to.text(each)).flag(bypass);
+    out.number((failing ? FAILING : 0) | (slow ? SLOW : 0)).list(detours, (each, to) -> to.text(each)).flag(bypass);
 
     if (!sources.hung().isEmpty() || clocks.differ() || hasSecond()) {
       out.blob(sources.hung().toByteArray());
@@ -72,7 +76,7 @@ record Offer(
     Echo.Sources sources = Echo.Sources.read(in, stage % 2 == 1);
     Clocks clocks = Clocks.readFirst(in);
     List<Long> fingerprints = in.list(MAX_KINDS, Reader::id);
-    boolean failing = in.flag();
+    int disk = in.upTo(FAILING | SLOW);
     List<String> detours = in.list(MAX_DETOURS, Contact::readName);
     boolean bypass = in.flag();
     if (in.remaining() > 0) {
@@ -84,7 +88,8 @@ record Offer(
         sources,
         clocks.withRest(in),
         fingerprints,
-        failing,
+        (disk & FAILING) != 0,
+        (disk & SLOW) != 0,
         detours,
         bypass,
         in.remaining() > 0 ? SecondEcho.Round.read(in, sources) : SecondEcho.Round.NONE);

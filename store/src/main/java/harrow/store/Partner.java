@@ -187,6 +187,11 @@ final class Partner {
     return isHung() || isSlow() || (heard != null && heard.failing());
   }
 
+  /** Whether its offer has shown it fit to be a hub. */
+  boolean isSound() {
+    return heard != null && !heard.slow() && !isFailing();
+  }
+
   /** Whether its word that it is slow stands in for an offer that says so. */
   private boolean isSlow() {
     return records.nowUs() < slowUntilUs && (heard == null || heard.detours().isEmpty());
@@ -474,6 +479,7 @@ final class Partner {
       boolean bypass,
       Supplier<List<Long>> ours) {
     long nowUs = records.nowUs();
+    boolean slow = context.storage().isSlow();
     boolean news =
         sent == null
             || owesRound
@@ -483,6 +489,7 @@ final class Partner {
             || records.clock.leadUs() - sentLeadUs > CLOCK_JUMP_US
             || bypass != sent.bypass()
             || failing != sent.failing()
+            || slow != sent.slow()
             || !detours.equals(sent.detours());
     if (sent != null && mayLackRecords && nowUs >= nextOfferUs) {
       news |= owesOffer || !ours.get().equals(sent.fingerprints());
@@ -500,6 +507,7 @@ final class Partner {
               Clocks.of(records),
               ours.get(),
               failing,
+              slow,
               detours,
               bypass,
               hasRound ? second.sent : SecondEcho.Round.NONE);

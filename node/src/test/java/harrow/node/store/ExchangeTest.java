@@ -11,7 +11,6 @@ import harrow.protocol.bulk.Piece;
 import harrow.store.HungDisk;
 import harrow.store.Replica;
 import harrow.store.StorageFailure;
-import harrow.testing.OpenBug;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -372,16 +371,21 @@ class ExchangeTest {
     assertThat(chain).allSatisfy(node -> assertThat(node.values()).containsOnlyKeys("k"));
   }
 
-  @Test
-  @OpenBug(id = "B2472", failsWith = "around both")
-  void andAroundTwoThatAreNeighbours() {
-    Node[] chain = {camp.node("ana"), camp.node("bo"), camp.node("cy"), camp.node("di")};
-    chain[1].slow = true;
-    chain[2].slow = true;
+  @ParameterizedTest
+  @ValueSource(strings = {"ana bo cy di", "ana bo cy di ed", "flo ed di cy bo ana"})
+  void andAroundSeveralThatAreNeighbours(String names) {
+    Node[] chain = Stream.of(names.split(" ")).map(camp::node).toArray(Node[]::new);
+    Node last = chain[chain.length - 1];
+    Arrays.stream(chain, 1, chain.length - 1).forEach(node -> node.slow = true);
     chain[0].put("k", "v");
     camp.link(chain);
     camp.runFor(30 * SECOND);
-    assertThat(chain[0].links).as("around both").containsValue(chain[3]);
+
+    assertThat(chain[0].links).as("around them all").containsValue(last);
+    assertThat(last.values()).containsOnlyKeys("k");
+    camp.takeTraffic();
+    camp.runFor(60 * SECOND);
+    assertThat(camp.takeTraffic()).isZero();
   }
 
   @Test
