@@ -352,7 +352,7 @@ final class Feeds {
     long sum = 0;
     for (Feed feed : in(range)) {
       if (isOffered(feed, nowUs)) {
-        boolean admitted = entitlement.admits(feed, neighbour);
+        boolean admitted = entitlement.admits(feed, neighbour) && (feed.count > 0 || mayHold(feed));
         sum ^=
             admitted && isVoid(feed)
                 ? feed.fingerprintOfNone(lastGone(feed))
@@ -360,6 +360,10 @@ final class Feeds {
       }
     }
     return sum;
+  }
+
+  private boolean mayHold(Feed feed) {
+    return entitlement.firstFor(feed, records.self().name(), Integer.MAX_VALUE) != Entitlement.NONE;
   }
 
   /** The range, or its first part if a feed in it must be asked for by itself, in windows. */

@@ -28,6 +28,8 @@ final class Partner {
   private static final long SLOW_GAP_US = SECOND;
 
   private static final long LAST_REPEAT_US = 60 * SECOND;
+  /** Each view brings offers, and one that still lacks files differs in all of them. */
+  private static final long SAME_FILES_GAP_US = 30 * SECOND;
 
   /** A greater leap of the group's clock is passed on at once, before a split can hide it. */
   private static final long CLOCK_JUMP_US = SECOND;
@@ -88,6 +90,9 @@ final class Partner {
   private boolean owesComparison;
   private boolean owesFileComparison;
   private boolean owesMessageComparison;
+  /** The fingerprint of its files that was last compared, and when the same may be again. */
+  private long comparedFiles;
+  private long sameFilesUs;
 
   /** Its neighbours, while it says that its disk hangs. */
   private List<String> hungAmong = List.of();
@@ -303,6 +308,7 @@ final class Partner {
     pulling = null;
     leastComparison = comparisons + 1;
     filePull.abandon();
+    sameFilesUs = 0;
     pull.abandon();
   }
 
@@ -365,8 +371,10 @@ final class Partner {
       hasGiven = false;
       announce();
     }
-    if (owesFileComparison && heard != null && filePull.isBetweenTurns()) {
+    if (heard != null && records.nowUs() >= fileComparisonUs()) {
       owesFileComparison = false;
+      comparedFiles = fingerprint(heard.fingerprints(), Feeds.FILES_KIND);
+      sameFilesUs = records.nowUs() + SAME_FILES_GAP_US;
       pullIfOffered(filePull, heard, Feeds.FILES_KIND, ours, owesFileRefetch);
       owesFileRefetch = false;
     }
@@ -389,11 +397,20 @@ final class Partner {
     }
   }
 
+  private long fileComparisonUs() {
+    if (!owesFileComparison || heard == null || !filePull.isBetweenTurns()) {
+      return NEVER;
+    }
+    boolean isSame = fingerprint(heard.fingerprints(), Feeds.FILES_KIND) == comparedFiles;
+    return isSame && comparedFiles != 0 && !owesFileRefetch ? sameFilesUs : 0;
+  }
+
   /** Asks for what none of those is bringing already, and returns when to look again. */
   long fetch(List<Partner> all) {
-    return Math.min(
+    long nextUs = Math.min(
         fetch(all, Topic.ASK, each -> each.pull),
         fetch(all, Topic.FILE_ASK, each -> each.filePull));
+    return Math.min(nextUs, Math.max(fileComparisonUs(), records.nowUs()));
   }
 
   private long fetch(List<Partner> all, Topic topic, Function<Partner, Pull> pulls) {

@@ -29,17 +29,6 @@ import org.jspecify.annotations.Nullable;
  * ask is open at a time, and whatever its reply leaves unanswered is asked again.
  */
 final class Pull {
-  /**
-   * A reply that stands still for this long is given up. Bulk can wait for seconds on a thin link.
-   */
-  private static final long PATIENCE_US = 10 * SECOND;
-
-  /** All who wait for this neighbour wait so long again if an ask is lost. */
-  private static final long LONGEST_PATIENCE_US = 40 * SECOND;
-
-  /** Files get little of a busy link, and hold nobody up. */
-  private static final long LONGEST_FILE_PATIENCE_US = 160 * SECOND;
-
   /** What a reply brings is passed on at its end, or this often while it lasts. */
   private static final long PASS_ON_US = SECOND;
 
@@ -98,7 +87,7 @@ final class Pull {
   private long beganUs;
 
   private long endedUs;
-  private long patienceUs = PATIENCE_US;
+  private final Patience patience = new Patience();
 
   /** When the open ask is given up, or else when the next may be made. */
   private long dueUs;
@@ -161,7 +150,7 @@ final class Pull {
 
   /** Whether the last ask came to nothing. */
   boolean hasFailed() {
-    return patienceUs > PATIENCE_US;
+    return patience.hasFailed();
   }
 
   boolean isAsking() {
@@ -196,8 +185,7 @@ final class Pull {
   }
 
   private void fail() {
-    long longestUs = lacksPartOf(Feeds.FILES) ? LONGEST_FILE_PATIENCE_US : LONGEST_PATIENCE_US;
-    patienceUs = Math.min(2 * patienceUs, longestUs);
+    patience.onFailure();
     endAsk();
   }
 
@@ -237,7 +225,7 @@ final class Pull {
     serial = itsSerial;
     slack.onAsk(records.nowUs());
     progressed = false;
-    dueUs = records.nowUs() + patienceUs;
+    dueUs = patience.onAsk(records.nowUs(), lacksPartOf(Feeds.FILES));
     return message.toBytes();
   }
 
@@ -291,7 +279,7 @@ final class Pull {
     if (!isAsking() || piece.serial() != serial) {
       return;
     }
-    dueUs = records.nowUs() + patienceUs;
+    dueUs = patience.onPiece(records.nowUs());
     slack.onPiece(records.nowUs() - records.waitedUs());
     parts.addAll(reply.add(piece));
     takeParts();
@@ -314,7 +302,7 @@ final class Pull {
     } else if (reply.isComplete() || !isAsking()) {
       endAsk();
       endedUs = isDone() ? records.nowUs() : endedUs;
-      patienceUs = PATIENCE_US;
+      patience.onSuccess();
       dueUs = 0;
     }
   }

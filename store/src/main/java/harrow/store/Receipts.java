@@ -74,6 +74,10 @@ public final class Receipts {
   private final Map<Feed, Schedule> schedules = new LinkedHashMap<>();
   private final Set<Feed> unpolled = new LinkedHashSet<>();
   private long unaskedUs = NEVER;
+  /** When the neighbours last changed, and when that last hurried the polls. */
+  private long changedUs;
+  private long hurriedUs;
+  private long hurryGapUs;
 
   /** The feeds that are paged out share this one, so that they take no memory. */
   private final Schedule backlog = new Schedule();
@@ -233,7 +237,16 @@ public final class Receipts {
             posts.records.nowUs() + HANDOVER_US + members * members * UNASKED_GAP_FOR_PAIR_US);
   }
 
+  /** Views that keep changing must not undo the polls' back-off, or those fill a thin link. */
   void onNeighbours() {
+    long nowUs = posts.records.nowUs();
+    hurryGapUs = nowUs - changedUs > LONGEST_GAP_US ? 0 : hurryGapUs;
+    changedUs = nowUs;
+    if (nowUs < hurriedUs + hurryGapUs) {
+      return;
+    }
+    hurriedUs = nowUs;
+    hurryGapUs = Math.clamp(2 * hurryGapUs, FIRST_GAP_US, LONGEST_GAP_US);
     schedules.values().forEach(Schedule::hurry);
     backlog.hurry();
   }

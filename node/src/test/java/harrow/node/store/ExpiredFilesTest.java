@@ -93,7 +93,7 @@ class ExpiredFilesTest extends KeptCamp {
     meet(List.of(ana, bo, cy), List.of());
   }
 
-  private static void sendFiles(Node node, int count, int bytes, int keepS) {
+  static void sendFiles(Node node, int count, int bytes, int keepS) {
     node.with(replica -> {
       PostWriter writer = replica.kept().writer();
       for (int i = 0; i < count; i++) {
