@@ -11,6 +11,7 @@
 **What no design can mend.** A recipient that has rebooted in between, with all in its reach, has only the signed times. Its own wall clock was rejected as a second witness: on a machine without a battery that stands still while it is off, and next week's order would be hidden. A loss is worse than a repeat.
 Two more witnesses were considered. The second copy shows whether its disk knew the first (H13), but a disk can be lost before a true reuse too. And another member's wall clock may agree with the recipient's, but machines that were off together stand still together. With both, a reuse two days later from an emptied disk, at a site that was off meanwhile, still has the same disks, clocks and frames as the repeat.
 
-**What is open.** That proof needs the whole site to have been off. A holder of the first that has stayed up knows by its uptime that the token has not run out, and could say so. Any member that has stayed up could bound how long the recipient was off. Neither is asked.
+**Beside a holder that has stayed up.** That proof needs the whole site to have been off. So if the recipient's own wall clock takes the token to last, it now holds the copy back and asks the other recipients in its view (`DoubtedRepeats`). One whose uptime shows the same decides it.
+It takes both signs, so a lying member cannot hide a reuse from a node with a sound clock. The copy waits until all have answered, or a minute at most.
 
-**Test.** `TokensTest.aRepeatFromAClockThatIsDaysFastIsToldOnce`. For what is left, `RebootedRecipientTest.soIsOneFromAClockThatIsDaysFast` and `orBesideAHolderThatHasNotRebooted` are expected to fail.
+**Test.** `TokensTest.aRepeatFromAClockThatIsDaysFastIsToldOnce` and `RebootedRecipientTest`, whose `soIsOneFromAClockThatIsDaysFast` shows the limit and is expected to fail.

@@ -10,6 +10,10 @@
 
 **Cost.** A returning member fetches about half of the replaced payloads twice. Every reply reads all the records of each key that it gives. A newcomer's first values wait, for up to 10 s, while its neighbour catches up.
 
-**What is left.** A member that holds the value as current still gives it if it is cut off from the replacement, which no design can avoid, or has not fetched that within 10 s. A longer wait would let one thin link or silent member keep every newcomer without values, and the members of a ring would wait for each other.
+**The wait of 10 s** still let the secrets through from a member that was slower. It had been kept short since one thin link would otherwise hold every newcomer up, and since two sides would wait for each other.
+`Newcomers` now awaits only *strangers*: members that have given nothing since they came into this node's views. What the others have put has come live, so a newcomer to a steady group waits for nobody. An echo says whether it has left a branch out, and a whole one from the other neighbours ends the wait too, so nobody waits for those beyond the newcomer.
+That costs a newcomer which comes together with a returning member the time that this member's records take to arrive.
 
-**Test.** `WithheldValuesTest.norDoesOneThatIsStillCatchingUp` and `norOneThatMetTheNewcomerFirst`. `howeverSlowlyItCatchesUp` is expected to fail.
+**What no design can mend.** A member that is cut off from the replacement gives the value. One whose neighbour's disk hangs, or gives nothing for three minutes, counts as cut off.
+
+**Test.** `WithheldValuesTest`, from `norDoesOneThatIsStillCatchingUp` to `norOneThatMetTheNewcomerFirst`.

@@ -13,11 +13,13 @@ public record Backdating(long ageUs, @Nullable Stamp after) {
    * The time of its stamp.
    *
    * @param askedUs the group's clock at the request
+   * @param ownUs the earliest that beats the changes which were made at this node before it
    * @param latestUs the time of a put without a date. No client may choose a later one, which could
    *     freeze the key.
    */
-  long timeUs(long askedUs, long latestUs) {
-    long earliestUs = after == null ? 0 : Math.min(after.timeUs(), latestUs - 1) + 1;
+  long timeUs(long askedUs, long ownUs, long latestUs) {
+    long seenUs = after == null ? 0 : Math.min(after.timeUs(), latestUs - 1) + 1;
+    long earliestUs = Math.max(seenUs, Math.min(ownUs, latestUs));
     return Math.clamp(askedUs - ageUs, earliestUs, latestUs);
   }
 }

@@ -22,8 +22,7 @@ final class Caches {
     if (++jobs % JOBS_BETWEEN_COUNTS != 0) {
       return;
     }
-    List<SequencedCollection<?>> all =
-        replicas.stream().flatMap(replica -> replica.kept().caches()).toList();
+    List<SequencedCollection<?>> all = replicas.stream().flatMap(Replica::caches).toList();
     int share = MAX_ENTRIES;
     while (entries(all, share) > MAX_ENTRIES) {
       share = share * 3 / 4;

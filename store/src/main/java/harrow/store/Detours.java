@@ -91,7 +91,10 @@ final class Detours {
   List<String> inPlaceOfThisNode(Partner receiver) {
     Stream<String> hub =
         partners.stream()
-            .filter(partners.stream().anyMatch(Partner::isSound) ? Partner::isSound : each -> !each.isFailing())
+            .filter(
+                partners.stream().anyMatch(Partner::isSound)
+                    ? Partner::isSound
+                    : each -> !each.isFailing())
             .map(each -> each.neighbour)
             .sorted(Comparator.comparing(Neighbour::way).thenComparingLong(Neighbour::id))
             .limit(1)

@@ -18,6 +18,7 @@ import java.util.function.Predicate;
  */
 final class DoubtedRepeats {
   private static final long ASK_GAP_US = 2 * SECOND;
+
   /** A member answers only once it has fetched the message. A repeat is better than a loss. */
   private static final long PATIENCE_US = 60 * SECOND;
 
@@ -36,6 +37,7 @@ final class DoubtedRepeats {
 
   private final Posts posts;
   private final Reach reach;
+
   /** Each is forgotten once none of its author's messages waits. */
   private final Map<Message, Question> open = new LinkedHashMap<>();
 
@@ -74,8 +76,9 @@ final class DoubtedRepeats {
   /** Asks what is due, and returns when to look again. */
   long advance() {
     open.keySet()
-        .removeIf(
-            it -> !(posts.feeds.find(it.feed) instanceof Feed feed && posts.order.isWaiting(feed.author.name())));
+        .removeIf(it ->
+            !(posts.feeds.find(it.feed) instanceof Feed feed
+                && posts.order.isWaiting(feed.author.name())));
     long nextUs = NEVER;
     for (Map.Entry<Message, Question> each : open.entrySet()) {
       if (!each.getValue().isOver && posts.feeds.find(each.getKey().feed) instanceof Feed feed) {

@@ -74,6 +74,7 @@ final class Echo {
 
   /** The number of the view since which each member has been in all of them. */
   private final Map<String, Long> cameIn = new HashMap<>();
+
   private Past first = Past.NONE;
   private Set<String> members = Set.of();
 
@@ -189,7 +190,10 @@ final class Echo {
     Set<String> hung = hungSince(view);
     return lacking(view)
         .filter(name -> !name.equals(besides) && !hung.contains(name))
-        .anyMatch(name -> cameIn.get(name) instanceof Long came && came <= view.number && gaveIn.getOrDefault(name, 0L) < came);
+        .anyMatch(name ->
+            cameIn.get(name) instanceof Long came
+                && came <= view.number
+                && gaveIn.getOrDefault(name, 0L) < came);
   }
 
   private Set<String> hungSince(Past view) {
@@ -223,7 +227,10 @@ final class Echo {
         parts.stream().mapToInt(part -> rankOf(part.view())).reduce(views.size() - 1, Math::min);
     Past view = views.get(oldest);
     return new Sources(
-        view.id(), placesIn(view, heardIn(parts)), placesIn(view, namesIn(parts, Sources::hung)), parts.stream().allMatch(Sources::isWhole));
+        view.id(),
+        placesIn(view, heardIn(parts)),
+        placesIn(view, namesIn(parts, Sources::hung)),
+        parts.stream().allMatch(Sources::isWhole));
   }
 
   /** Stands for a member whose disk hangs or is damaged. */

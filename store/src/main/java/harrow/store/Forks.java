@@ -42,6 +42,10 @@ final class Forks {
    */
   void onTurn(Feed feed, Post post, boolean late, long freshUntilUs, long toldUs) {
     String author = feed.author.name();
+    if (late && post.timeUs() < toldUs) {
+      // It was overtaken. The gap that said so ends now, and a later reader will not be told it.
+      mark(feed, post);
+    }
     if (late && isFork(feed, post, toldUs)) {
       foundUs.put(author, records.nowUs());
       save();

@@ -13,7 +13,8 @@ import harrow.store.kept.Spans;
  * @param dormant whether it wants to hear of the feed even if it lacks nothing
  * @param fingerprint that of the whole feed, if more windows may follow
  */
-record Holding(Digest feed, Spans unwanted, long lastSeq, long expiredSeq, boolean dormant, long fingerprint) {
+record Holding(
+    Digest feed, Spans unwanted, long lastSeq, long expiredSeq, boolean dormant, long fingerprint) {
   /** Two more ranges leave out what lies before and after a window. */
   private static final int WINDOW_RANGES = Spans.MAX_SPANS - 2;
 

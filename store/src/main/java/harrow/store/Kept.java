@@ -1,6 +1,5 @@
 package harrow.store;
 
-import java.util.Optional;
 import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.protocol.api.Belonging;
@@ -9,6 +8,7 @@ import harrow.store.kept.Digest;
 import harrow.store.kept.Receipt;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SequencedCollection;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

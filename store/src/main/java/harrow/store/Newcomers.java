@@ -12,6 +12,7 @@ import java.util.Map;
 final class Newcomers {
   private final Records records;
   private final Echo echo;
+
   /** The view in which each came. One that has gone is forgotten once it is no longer early. */
   private final Map<String, Echo.Past> cameIn = new HashMap<>();
 

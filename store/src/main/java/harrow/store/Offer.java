@@ -50,11 +50,14 @@ record Offer(
 
   @SuppressWarnings("EnumOrdinal")
   byte[] encode() {
-    Writer out = new Writer(64).number(session).number(2 * gathered.ordinal() + (sources.isWhole() ? 1 : 0));
+    Writer out =
+        new Writer(64).number(session).number(2 * gathered.ordinal() + (sources.isWhole() ? 1 : 0));
     sources.write(out);
     clocks.writeFirst(out);
     out.list(fingerprints, (each, to) -> to.id(each));
-    out.number((failing ? FAILING : 0) | (slow ? SLOW : 0)).list(detours, (each, to) -> to.text(each)).flag(bypass);
+    out.number((failing ? FAILING : 0) | (slow ? SLOW : 0))
+        .list(detours, (each, to) -> to.text(each))
+        .flag(bypass);
 
     if (!sources.hung().isEmpty() || clocks.differ() || hasSecond()) {
       out.blob(sources.hung().toByteArray());

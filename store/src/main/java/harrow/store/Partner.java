@@ -28,6 +28,7 @@ final class Partner {
   private static final long SLOW_GAP_US = SECOND;
 
   private static final long LAST_REPEAT_US = 60 * SECOND;
+
   /** Each view brings offers, and one that still lacks files differs in all of them. */
   private static final long SAME_FILES_GAP_US = 30 * SECOND;
 
@@ -60,6 +61,7 @@ final class Partner {
 
   /** Whether the running pulls have brought something. */
   boolean hasGiven;
+
   /** See {@link Newcomers#isEarly}. */
   boolean isEarly;
 
@@ -90,8 +92,10 @@ final class Partner {
   private boolean owesComparison;
   private boolean owesFileComparison;
   private boolean owesMessageComparison;
+
   /** The fingerprint of its files that was last compared, and when the same may be again. */
   private long comparedFiles;
+
   private long sameFilesUs;
 
   /** Its neighbours, while it says that its disk hangs. */
@@ -407,9 +411,10 @@ final class Partner {
 
   /** Asks for what none of those is bringing already, and returns when to look again. */
   long fetch(List<Partner> all) {
-    long nextUs = Math.min(
-        fetch(all, Topic.ASK, each -> each.pull),
-        fetch(all, Topic.FILE_ASK, each -> each.filePull));
+    long nextUs =
+        Math.min(
+            fetch(all, Topic.ASK, each -> each.pull),
+            fetch(all, Topic.FILE_ASK, each -> each.filePull));
     return Math.min(nextUs, Math.max(fileComparisonUs(), records.nowUs()));
   }
 

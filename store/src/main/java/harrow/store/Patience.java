@@ -10,17 +10,21 @@ import static harrow.protocol.station.Agenda.SECOND;
 final class Patience {
   /** Bulk can wait for seconds on a thin link. */
   private static final long LEAST_US = 10 * SECOND;
+
   /** All who wait for this neighbour wait so long again if an ask is lost. */
   private static final long LONGEST_US = 40 * SECOND;
+
   /** Files get little of a busy link, and hold nobody up. */
   private static final long LONGEST_FOR_FILES_US = 160 * SECOND;
 
   private static final int FOR_SILENCE = 4;
+
   /** A silence is forgotten over about so many pieces. */
   private static final int MEMORY_PIECES = 16;
 
   /** The longest recent wait for a piece that came. */
   private long silenceUs;
+
   private long heardUs;
   private int failures;
   private boolean isForFiles;

@@ -1,7 +1,5 @@
 package harrow.store;
 
-import java.util.Comparator;
-import java.util.Collections;
 import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.crypto.Identity;
@@ -20,6 +18,8 @@ import harrow.store.kept.Recipients;
 import harrow.store.kept.Spans;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -373,7 +373,9 @@ public final class PostWriter {
 
     long previousUs = last == null ? 0 : last.latestUs;
     Lineage.Ref previous =
-        body.key().isEmpty() ? refBeside(feed, last) : refBeside(feed, lastToStand(feed, body.key()));
+        body.key().isEmpty()
+            ? refBeside(feed, last)
+            : refBeside(feed, lastToStand(feed, body.key()));
     long leftUs = body.keepS() * SECOND - ageUs;
     List<Lineage.Ref> replaced =
         body.key().isEmpty()

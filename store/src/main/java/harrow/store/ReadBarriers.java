@@ -22,15 +22,20 @@ final class ReadBarriers {
   private final Reach reach;
   private final LongSupplier serials;
   private @Nullable Barrier running;
+
   /** The last that has passed, for as long as it lacks some members. */
   private @Nullable Barrier partial;
 
   private List<String> passedOver = List.of();
+
   /** The highest number that has been given out, and that the running barrier is for. */
   private long wanted;
+
   private long runningFor;
+
   /** The highest for which a barrier has passed, and for which one has passed over nobody. */
   private long passed;
+
   private long served;
 
   private boolean changed;

@@ -1,10 +1,9 @@
 package harrow.store;
 
-import static harrow.protocol.wire.MalformedException.require;
-import java.util.Optional;
 import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.station.Agenda.SECOND;
+import static harrow.protocol.wire.MalformedException.require;
 
 import harrow.crypto.Identity;
 import harrow.protocol.bulk.Piece;
@@ -19,6 +18,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedCollection;
 import java.util.SequencedMap;
 import java.util.function.Predicate;

@@ -74,8 +74,10 @@ public final class Receipts {
   private final Map<Feed, Schedule> schedules = new LinkedHashMap<>();
   private final Set<Feed> unpolled = new LinkedHashSet<>();
   private long unaskedUs = NEVER;
+
   /** When the neighbours last changed, and when that last hurried the polls. */
   private long changedUs;
+
   private long hurriedUs;
   private long hurryGapUs;
 

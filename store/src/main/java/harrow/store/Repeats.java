@@ -1,7 +1,5 @@
 package harrow.store;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
 import static harrow.protocol.station.Agenda.SECOND;
 
 import harrow.protocol.wire.Reader;
@@ -11,7 +9,9 @@ import harrow.store.kept.Digest;
 import harrow.store.kept.MessageId;
 import harrow.store.kept.Post;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,5 @@
 package harrow.store;
 
-import java.util.function.Predicate;
 import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.station.Agenda.SECOND;
@@ -12,6 +11,8 @@ import harrow.protocol.wire.MalformedException;
 import harrow.store.Offer.Gathered;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SequencedCollection;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -85,6 +86,7 @@ public final class Replica {
   private final Claims claims;
   private final Kept kept;
   private final ReadBarriers readers;
+  private final OwnPuts ownPuts = new OwnPuts();
 
   /** What the wills of an earlier run wait for. It is set once there is company. */
   private @Nullable Barrier inheritance;
@@ -134,18 +136,31 @@ public final class Replica {
    * @param claim the id of the claim on whose behalf it is put, or 0
    */
   public LiveRecord put(Draft draft, long claim) {
-    return put(draft, claim, null);
+    return put(draft, claim, Origin.UNKNOWN, null);
   }
 
   /** The same for a change that may have been made some time ago. */
-  public LiveRecord put(Draft draft, long claim, @Nullable Backdating made) {
+  public LiveRecord put(Draft draft, long claim, Origin origin, @Nullable Backdating made) {
     records.revocations.note();
     Versions held = records.values.of(draft.key());
     long latestUs = records.timeAfter(held.top());
+    Slot key = records.slotOf(RecordKind.VALUE, draft.key());
     long timeUs =
-        made == null ? latestUs : made.timeUs(records.clock.nowUs() - records.waitedUs(), latestUs);
+        made == null
+            ? latestUs
+            : made.timeUs(
+                records.clock.nowUs() - records.waitedUs(),
+                ownPuts.earliestUs(key, origin),
+                latestUs);
     Content content = claims.contentFor(claim, timeUs, draft);
-    return records.values.put(content, held).toLive(records.nowUs());
+    Held value = records.values.put(content, held);
+    ownPuts.add(key, origin, timeUs);
+    return value.toLive(records.nowUs());
+  }
+
+  /** See {@link Caches}. */
+  Stream<SequencedCollection<?>> caches() {
+    return Stream.concat(kept.caches(), Stream.of(ownPuts.cache()));
   }
 
   /** Gives an earlier put's record once more, or throws a {@link Refusal}. It stores nothing. */

@@ -1,13 +1,7 @@
 package harrow.hunt;
 
 import static harrow.protocol.station.Agenda.MS;
-import static harrow.protocol.station.Agenda.SECOND;
-import static org.assertj.core.api.Assertions.assertThat;
 
-import harrow.protocol.network.Network.Weather;
-import harrow.store.Limits;
-import java.util.ArrayList;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Short plans for whole nodes, whose uplinks are never idle (L21). */

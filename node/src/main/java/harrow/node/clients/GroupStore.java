@@ -1,5 +1,6 @@
 package harrow.node.clients;
 
+import harrow.store.Origin;
 import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.station.Agenda.SECOND;
@@ -140,6 +141,10 @@ final class GroupStore {
   }
 
   void put(Session session, Send send, StoreRequest.Put put) {
+    long readMs = desk.nowUs() / MS;
+    long writtenFromMs = desk.backlogs.sinceUs(session) / MS;
+    long dateMs = put.date() == null ? readMs : Math.min(put.date().atMs(), readMs);
+    var origin = new Origin(session.id, writtenFromMs, put.date() == null ? writtenFromMs : dateMs, dateMs);
     enqueue(
         session,
         send,
@@ -160,7 +165,7 @@ final class GroupStore {
                       replica.onSeen(seen);
                       return put.again() instanceof Stamp stamp
                           ? replica.repeat(put.draft(), claim, stamp)
-                          : replica.put(put.draft(), claim, made);
+                          : replica.put(put.draft(), claim, origin, made);
                     },
                     done);
           }

@@ -59,6 +59,7 @@ final class StoreDesk implements Bulk.Listener {
   private @Nullable Map<String, Integer> revoked;
   private int overdueWrites;
   private long memberships;
+  final Backlogs backlogs = new Backlogs();
   private long nowUs;
   private long dueUs = NEVER;
   private long restsUntilUs = Long.MIN_VALUE;
@@ -239,6 +240,7 @@ final class StoreDesk implements Bulk.Listener {
 
   void advance(long nowUs) {
     this.nowUs = nowUs;
+    backlogs.endCycle(nowUs);
     if (!groups.isEmpty() || outputs.hasRecords()) {
       followRevocations();
     }

@@ -1,11 +1,11 @@
 package harrow.node.clients;
 
-import java.util.function.Predicate;
-import harrow.protocol.api.Event;
 import harrow.node.clients.StoreNotice.Mark;
+import harrow.protocol.api.Event;
 import harrow.store.Replica;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One client's watch of one group's values. */
@@ -13,6 +13,7 @@ final class Watch extends PageFeed<Replica.Page> {
   private final Session session;
   private long cursor;
   private long barrier;
+
   /** The view in which its wait began. The store may hear of the watch only in a later one. */
   private Event.@Nullable View began;
 

@@ -1,5 +1,6 @@
 package harrow.node.clients;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static harrow.node.clients.Pair.GROUP;
 import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.SECOND;
@@ -22,6 +23,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** X2: a put with a date counts from when its change was made. */
 class DatedPutTest {
@@ -75,14 +78,41 @@ class DatedPutTest {
     assertThatBothHold("second");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itBeatsWhatItsNodeWasAskedForBeforeHoweverLateThatIsStamped(boolean isFirstDated) {
+    Date date = new Date(net.nowUs / MS, null);
+    for (int i = 0; i < 9; i++) {
+      ask(ana, "open " + i, isFirstDated ? date : null);
+    }
+    put(ana, "closed", date);
+
+    assertThatBothHold("closed");
+  }
+
+  /** The node has stood still, and reads both at once. */
+  @ParameterizedTest
+  @CsvSource({"100, closed", "60000, open"})
+  void andWhatItsClientMayHaveWrittenBefore(long ageMs, String winner) {
+    net.nowUs += 200 * MS;
+    ask(ana, "open", null);
+    put(ana, "closed", new Date(net.nowUs / MS - ageMs, null));
+
+    assertThatBothHold(winner);
+  }
+
   private Stamp put(Client client, String text, Date date) {
+    ask(client, text, date);
+    net.runFor(SECOND);
+    return told(client, StoreNotice.Stored.class).toList().getLast().stamp();
+  }
+
+  private static void ask(Client client, String text, Date date) {
     Payload payload = new Payload(text.getBytes(UTF_8), true);
     Draft draft = new Draft("road", payload, false, Draft.FOR_EVER);
     client.ask(
         new Request.ForStore(
             new StoreRequest.Put(new Request.Send(GROUP, text, payload), draft, "", null, date)));
-    net.runFor(SECOND);
-    return told(client, StoreNotice.Stored.class).toList().getLast().stamp();
   }
 
   private void assertThatBothHold(String text) {

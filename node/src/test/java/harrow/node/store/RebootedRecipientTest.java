@@ -1,6 +1,5 @@
 package harrow.node.store;
 
-import java.util.List;
 import static harrow.protocol.station.Agenda.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +11,7 @@ import harrow.store.kept.Body;
 import harrow.store.kept.LivePost;
 import harrow.testing.OpenBug;
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** H14: an author repeats a send from an emptied disk, to a recipient that has rebooted since. */
