@@ -311,7 +311,6 @@ The reports of the large runs are in [results/](results).
 - [B2520](bugs/B2520-one-publisher-shuts-out-the-nodes-other-senders.md): one MQTT publisher on a thin link shuts out the node's other senders
 - [B2533](bugs/B2533-address-taken-for-a-ditto-mark.md): a roster was refused for an address of two lines
 - [B2534](bugs/B2534-later-deputy-signs-a-revoked-key.md): a deputy signed a revoked key under a new name
-- [B2551](bugs/B2551-replaced-value-leaks-through-a-member-that-catches-up.md): a replaced value reached a newcomer through a member that was catching up
 - [B2552](bugs/B2552-rejoin-takes-a-revoked-device-in.md): a node that left and joined again let a revoked device in
 - [B2553](bugs/B2553-urgent-is-refused-for-another-groups-flood.md): urgent sends were refused for another group's normal flood
 - [B2560](bugs/B2560-leave-is-unconfirmed-long-after-a-fade.md): long after a harmless fade, a leave took 5 s and was not confirmed
@@ -1030,6 +1029,7 @@ Their pages were written while they were open.
 - [B2259](bugs/B2259-store-replaced-twice-keeps-a-replaced-message.md): an author whose store is replaced twice in one run does not replace its lost message
 - [B2437](bugs/B2437-will-goes-over-a-later-connection.md): a will that is not retained can go over its client's later connection
 - [B2471](bugs/B2471-newcomer-carries-one-side-ahead.md): a newcomer with a fast clock carries one side of a split ahead
+- [B2472](bugs/B2472-two-slow-disks-side-by-side.md): two slow disks that are neighbours were not both gone around
 - [B2500](bugs/B2500-backlog-makes-a-key-late-when-a-head-goes.md): a backlog makes a key late when an overloaded site's head is revoked or stopped
 - [B2501](bugs/B2501-late-key-after-a-roots-pause-under-overload.md): after a root's pause under overload, one key takes up to 18 s
 - [B2521](bugs/B2521-hung-disk-stops-plain-publications.md): a hung disk stops a bridge's plain publications
@@ -1041,6 +1041,7 @@ Their pages were written while they were open.
 - [B2540](bugs/B2540-a-sender-kept-a-marker-that-lost-to-an-expired-change.md): a TAK sender kept a marker that had lost to an expired change
 - [B2541](bugs/B2541-one-persons-withdrawal-stopped-anothers-lines.md): on a shared phone, one person's withdrawal stopped another's lines
 - [B2550](bugs/B2550-repeated-put-goes-out-as-junk.md): a repeated put goes out as a junk message
+- [B2551](bugs/B2551-replaced-value-leaks-through-a-member-that-catches-up.md): a replaced value reached a newcomer through a member that was catching up
 - [B2554](bugs/B2554-keyed-backlog-is-out-of-reach.md): a large keyed backlog is told as out of reach, beside its author
 - [B2570](bugs/B2570-least-share-slows-a-merge.md): the register's least share slows a merge over thin uplinks
 - [B2600](bugs/B2600-damaged-author-skips-without-a-gap.md): a message that its author had lost was skipped without a gap
@@ -1065,6 +1066,7 @@ Their pages were written while they were open.
 - [B2712](bugs/B2712-restarted-node-forgets-to-wait.md): a restarted node does not wait for a stalled peer (open, in B140)
 - [B2713](bugs/B2713-a-far-group-holds-up-local-ones.md): a starved node that starts holds up its local groups for a far one
 - [B2714](bugs/B2714-subscription-waits-two-minutes.md): a new MQTT subscription waited two minutes after two heals
+- [B2715](bugs/B2715-a-watch-awaits-a-later-members-hung-disk.md): a watch waited for the hung disk of a member that came after it
 - [B2716](bugs/B2716-a-polite-restart-waits-for-a-peer-that-is-off.md): a polite restart waits 5 s for a peer that is off (open)
 - [B2717](bugs/B2717-the-first-to-restart-waits-for-the-rest.md): the first device of a site to restart waits for the rest (open)
 - [B2718](bugs/B2718-formula-under-another-separator.md): a record's text could run in a spreadsheet that expects another separator
@@ -1085,6 +1087,13 @@ Their pages were written while they were open.
 - [B2772](bugs/B2772-second-tak-server-forgets-what-it-held.md): a second TAK server forgets what it held
 - [B2773](bugs/B2773-record-lacks-a-conflict.md): a record lacks a put that its node told as a conflict
 - [B2774](bugs/B2774-small-faults-of-the-page.md): small faults of the page
+- [B2740](bugs/B2740-a-replaced-message-takes-a-gap-with-it.md): a message was skipped with no gap when the one that named it had been replaced
+- [B2741](bugs/B2741-an-expired-replacement-forgets-what-it-replaced.md): a replaced message came back once its replacement had expired
+- [B2742](bugs/B2742-a-dated-put-loses-to-an-earlier-put.md): a dated put lost to a put that was made before it
+- [B2743](bugs/B2743-a-later-reader-is-not-told-of-a-broken-order.md): a later reader got an author's messages reversed, with no gap and no mark
+- [B2744](bugs/B2744-a-file-never-crosses-a-full-link.md): under churn, a file never crossed a full uplink
+- [B2745](bugs/B2745-a-replaced-message-follows-a-later-one.md): a replaced message was told after a later one, just before its replacement
+- [B2747](bugs/B2747-a-gap-for-messages-that-were-all-replaced.md): a device got `may_have_belonged` for messages that had all been replaced
 - [B2850](bugs/B2850-leave-without-its-second-copy.md): a leave from a named group was undone, although it should have had a second copy
 - [B2851](bugs/B2851-session-gives-up-a-message-that-is-fetched-late.md): a stored session lost kept messages that its node fetched after a restart
 - [B2852](bugs/B2852-anothers-disk-blinds-assign.md): one field device's damaged store hid every instruction

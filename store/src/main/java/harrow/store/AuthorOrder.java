@@ -184,7 +184,9 @@ final class AuthorOrder {
           && (isOutOfReach(author) || !overtaken.hasAnyBefore(author, post));
     }
     // It was given up for lost, so it has a holder within reach that may have earlier ones too.
+    // If it was skipped as replaced, its replacement may be within reach.
     return !overtaken.hasAnyBefore(author, post)
+        && !feed.replaced.isExcused(post.seq())
         && (post.previousUs() == 0 || hasArrival(author, post.previousUs()));
   }
 

@@ -8,7 +8,6 @@ import org.jspecify.annotations.Nullable;
  * up to the number at which they no longer fit. The reply then goes no further in that feed.
  */
 record EndedWord(Spans replaced, Spans expired, long lastSeq) {
-  static final EndedWord NONE = new EndedWord(new Spans(), new Spans(), Spans.MAX_SEQ);
 
   /** An asker that has no cause to doubt its own count is told only so many ranges that it had. */
   private static final int LATEST_RANGES = 32;
@@ -32,6 +31,13 @@ record EndedWord(Spans replaced, Spans expired, long lastSeq) {
     int room = roomBeside(expired);
     expired.addAll(feed.gone.highest(wantsAll ? room : Math.min(room, LATEST_RANGES)));
     return new EndedWord(replaced, expired, lastSeq);
+  }
+
+  /** For one that is no recipient, and so is told nothing of single messages. */
+  static EndedWord ofWhole(Feed feed) {
+    Spans replaced = new Spans();
+    replaced.add(1, feed.isAllReplaced() ? feed.extent.lastSeq : 0);
+    return new EndedWord(replaced, new Spans(), Spans.MAX_SEQ);
   }
 
   private static long lastToFit(Spans numbers) {

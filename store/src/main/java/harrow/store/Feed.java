@@ -279,7 +279,16 @@ final class Feed {
         ? fingerprintOfNone(expiredSeq)
             ^ sum
             ^ (replaced.areInDoubt() || awaitsWord() ? id.low() : 0)
-        : fingerprintOfExtent();
+        : fingerprintOfExtent() ^ (isAllReplaced() ? id.low() : 0);
+  }
+
+  /** If so, a device that its list leaves out goes without nothing, and is told that (H11). */
+  boolean isAllReplaced() {
+    return replaced.canBeAny()
+        && count == 0
+        && expiredSeq == 0
+        && extent.lastSeq > 0
+        && replaced.firstLacking(1) > extent.lastSeq;
   }
 
   private long fingerprintOfExtent() {

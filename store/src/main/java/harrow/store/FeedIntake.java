@@ -152,9 +152,11 @@ final class FeedIntake {
     boolean goesFurther = onExtent(feed, in);
     if (posts.mayHold(feed)) {
       posts.onExpired(feed, expiredSeq);
-      if (feed.replaced.canBeAny()) {
-        posts.onReplaced(feed, Spans.read(in));
-      }
+    }
+    if (feed.replaced.canBeAny()) {
+      boolean wasAllReplaced = feed.isAllReplaced();
+      posts.onReplaced(feed, Spans.read(in));
+      goesFurther |= wasAllReplaced != feed.isAllReplaced();
     }
     return goesFurther || before != feed.fingerprint(true) || wasDormant != feed.isDormant(nowUs)
         ? Effect.GAIN

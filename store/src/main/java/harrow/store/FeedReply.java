@@ -97,7 +97,7 @@ final class FeedReply {
     }
     boolean lacksAddendum = !addenda.contains(feed.extent.addendum.fingerprint());
     long expiredSeq = entitled ? posts.feeds.lastGone(feed) : 0;
-    EndedWord word = entitled ? EndedWord.of(feed, posts.rows, theirs) : EndedWord.NONE;
+    EndedWord word = entitled ? EndedWord.of(feed, posts.rows, theirs) : EndedWord.ofWhole(feed);
     lacking.remove(word.lastSeq() + 1, Spans.MAX_SEQ);
     if (theirs == null) {
       introduce(feed);

@@ -91,11 +91,14 @@ final class Omissions {
             : 0;
     return earlierMs != Addendum.Entry.NO_EARLIER
         && !posts.isListed(feed)
+        && !feed.isAllReplaced()
         && mayHaveBelonged(feed.author.name(), feed.extent.lastSentUs - earlierMs * MS);
   }
 
   private boolean isComing(Feed feed) {
-    return posts.mayHold(feed) && Math.max(feed.had.last(), feed.expiredSeq) < feed.extent.lastSeq;
+    return posts.mayHold(feed)
+        && !feed.isAllReplaced()
+        && Math.max(feed.had.last(), feed.expiredSeq) < feed.extent.lastSeq;
   }
 
   /** Does what is due, and returns when more will be. */

@@ -18,7 +18,9 @@ final class OwnPuts {
 
   /** The earliest time for a change of that key with that origin. */
   long earliestUs(Slot key, Origin origin) {
-    return highest.get(key) instanceof Put last && origin.follows(last.origin) ? last.timeUs + 1 : 0;
+    return highest.get(key) instanceof Put last && origin.follows(last.origin)
+        ? last.timeUs + 1
+        : 0;
   }
 
   void add(Slot key, Origin origin, long timeUs) {

@@ -11,6 +11,7 @@ final class Backlogs {
   private Map<Long, Long> ofThisCycle = new HashMap<>();
   private Map<Long, Long> ofLastCycle = new HashMap<>();
   private long lastCycleUs;
+
   /** The last cycle may have looked at the sockets at any time since the one before it. */
   private long lookedUs;
 

@@ -1,6 +1,5 @@
 package harrow.node.clients;
 
-import harrow.store.Origin;
 import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.NEVER;
 import static harrow.protocol.station.Agenda.SECOND;
@@ -14,6 +13,7 @@ import harrow.protocol.api.Send;
 import harrow.store.Backdating;
 import harrow.store.HungDisk;
 import harrow.store.LiveRecord;
+import harrow.store.Origin;
 import harrow.store.Replica;
 import harrow.store.Stamp;
 import harrow.store.Will;
@@ -144,7 +144,8 @@ final class GroupStore {
     long readMs = desk.nowUs() / MS;
     long writtenFromMs = desk.backlogs.sinceUs(session) / MS;
     long dateMs = put.date() == null ? readMs : Math.min(put.date().atMs(), readMs);
-    var origin = new Origin(session.id, writtenFromMs, put.date() == null ? writtenFromMs : dateMs, dateMs);
+    var origin =
+        new Origin(session.id, writtenFromMs, put.date() == null ? writtenFromMs : dateMs, dateMs);
     enqueue(
         session,
         send,

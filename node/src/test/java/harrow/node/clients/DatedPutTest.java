@@ -1,6 +1,5 @@
 package harrow.node.clients;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static harrow.node.clients.Pair.GROUP;
 import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.SECOND;
@@ -24,6 +23,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** X2: a put with a date counts from when its change was made. */

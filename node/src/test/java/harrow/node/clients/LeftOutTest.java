@@ -441,6 +441,54 @@ class LeftOutTest {
     assertThat(toldTo(reader).getFirst()).as("what comes first").isEqualTo(GAP);
   }
 
+  /** Ana's disk cannot testify, but its register answers (G18). */
+  @Test
+  @OpenBug(id = "B2746", failsWith = "to contain exactly")
+  void itIsIfThatWitnessIsInReach() {
+    Switchboard eve = net.add("eve");
+    useDisk(eve, "eve");
+    net.join(eve).awaitMembers(2);
+    pass(2);
+    keep("go");
+    pass(2);
+    disks.get("eve").close();
+    disks.get("ana").hangs = true;
+    net.cutOff.remove(cy);
+    eve = net.restartLast("eve", false);
+    useDisk(eve, "eve");
+    Client reader =
+        net.join(eve).ask(new Request.ForStore(new KeptRequest.Follow(GROUP, "follow", null)));
+    author.awaitMembers(3);
+    keep("cancel");
+    pass(90);
+    disks.get("ana").hangs = false;
+    heal();
+
+    assertThat(toldTo(reader)).containsExactly(GAP, "cancel", "go");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void itGetsNoGapForWhatHasAllBeenReplaced(int afterS) {
+    Client reader = arrive();
+    keep(keyed("here"));
+    keep(keyed("near"));
+    disks.get("ana").hangs = afterS > 0;
+    net.cutOff.clear();
+    author.awaitMembers(3);
+    pass(afterS);
+    keep(keyed("there"));
+    disks.get("ana").hangs = false;
+    pass(60);
+
+    assertThat(toldTo(reader)).endsWith("there").doesNotContain(GAP);
+  }
+
+  private static Request keyed(String text) {
+    var send = new Request.Send(GROUP, text, new Payload(text.getBytes(UTF_8), true));
+    return new Request.ForStore(new KeptRequest.Keep(send, 3600, "position", null));
+  }
+
   private Client arrive() {
     pass(1);
     Client reader = follow();

@@ -2,6 +2,8 @@ package harrow.node.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import harrow.protocol.api.Neighbour;
+import harrow.protocol.bulk.Piece;
 import harrow.store.Had;
 import harrow.store.PostReader;
 import harrow.store.Unread;
@@ -29,5 +31,44 @@ class OvertakenTest extends KeptCamp {
     assertThat(page.entries())
         .map(entry -> ((PostReader.Message) entry).unordered())
         .containsExactly(false, true);
+  }
+
+  @Test
+  void oneThatWasSkippedAsReplacedAwaitsItsReplacement() {
+    skipOneAsReplaced();
+    assertThat(told(bo)).containsExactly("low", "order");
+
+    ana.tamper = piece -> piece;
+    skip(40);
+    assertThat(told(bo)).containsExactly("low", "order", "there");
+  }
+
+  /** A member's word alone removes no message. */
+  @Test
+  void andIsToldIfNobodyInReachHasThat() {
+    skipOneAsReplaced();
+    ana.kill();
+    meet(List.of(bo, cy), List.of());
+    camp.settle();
+
+    assertThat(told(bo)).containsSubsequence("order", "here");
+  }
+
+  private void skipOneAsReplaced() {
+    camp.link(ana, bo, cy);
+    camp.settle();
+    camp.cut(bo, cy);
+    ana.tamper = piece -> Piece.isOf(Piece.Topic.REPLY, piece) ? new byte[0] : piece;
+    var low = send(ana, "low", HOUR_S, "fuel");
+    List.of(bo, cy).forEach(node -> deliver(ana, low, node));
+    deliver(ana, send(ana, "here", HOUR_S, "position"), cy);
+    deliver(ana, send(ana, "order"), bo);
+    send(ana, "there", HOUR_S, "position");
+    camp.settle();
+    assertThat(told(bo)).containsExactly("low", "order");
+
+    camp.link(Neighbour.Way.NEAR, bo, cy);
+    camp.settle();
+    assertThat(held(bo)).contains("here");
   }
 }
