@@ -8,7 +8,8 @@
 
 **Fix.** The next ask goes on after the last message that came. A window bears its feed's fingerprint, and the walk ends as soon as the holder's is the same. A listing that has cleared a stretch is followed by the next question at once.
 
-**What is left.** 74020293 still fails. All arrives, but only after 4,830 s, since with `--small` an ask fills one hole.
+**What is left.** 74020293 still fails. All arrives, but only after 4,830 s, since with `--small` an ask fills one hole and a listing names three messages, each in a round trip of 0.3 s or more.
+With those two bounds at their real 2,046 and 128, all arrives in time, and so it does in 26200053. So no real node has this wait.
 
 **Cost.** One byte for each feed in an ask, and nine for one with windows.
 

@@ -9,4 +9,6 @@
 **Fix.** The watch names the view in which it began, and only those members' disks hold it up. `ReadBarriers` says how far a barrier has passed, and whom it has passed over.
 A first try noted in the store when each member came. It mended 52090 alone, since a store whose disk hangs hears of the watch late too.
 
-**Test.** `LateWatchTest`, and the first two seeds in `HuntTest`.
+**Its kin,** found by the model tester of clients: a member that left during the wait and came back counted as passed over, so a sound disk was blamed and `values` failed. A barrier now keeps the names that were hung when its echo came.
+
+**Test.** `LateWatchTest`, `BarrierTest.aMemberThatLeavesAndReturnsDuringAReadersWaitIsNotTakenForAHungDisk`, and the first two seeds in `HuntTest`.

@@ -12,7 +12,8 @@ Pieces were that rare because each view cost the least share three needless thin
 3. Each change of neighbours undid the back-off of the polls for receipts. There were 8 a second, and seven of eight answers never left their queues.
 
 **Fix.** `Patience` follows the silences that it has measured. Both ends compare such a feed by its extent. The same fingerprint of files is compared once in 30 s, and changes of neighbours hurry the polls ever more seldom. With the first alone, seed 70 still failed.
+The failed asks had also been what made files take turns, so one reply then held a link for an hour. A file's turn now ends with the first part after 30 s.
 
 **Cost.** After a slow spell, a lost ask is repeated later, within the same bounds of 40 and 160 s. Under churn a receipt can come up to 30 s later.
 
-**Test.** `FullLinkTest`, which has each of the four.
+**Test.** `FullLinkTest`, which has each of these.

@@ -1,6 +1,8 @@
 package harrow.store;
 
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,9 @@ final class Barrier {
   private Echo.@Nullable Past past;
   private @Nullable List<Partner.Ticket> tickets;
 
+  /** Those that the echo lacked when it came. One that was away then is not awaited again. */
+  private Set<String> hung = Set.of();
+
   Barrier(Reach reach, Exchange exchange) {
     this.reach = reach;
     this.exchange = exchange;
@@ -38,13 +43,14 @@ final class Barrier {
     }
     if (tickets == null && reach.hasRefetched(backlog) && exchange.hasEchoOf(fixed)) {
       tickets = reach.sources().stream().map(Partner::ticket).toList();
+      hung = exchange.echo.lacking(fixed).collect(Collectors.toSet());
     }
     return tickets != null && tickets.stream().allMatch(this::isOver);
   }
 
   /** The members whose disks hang, once it has passed. */
   Stream<String> passedOver() {
-    return past == null ? Stream.empty() : exchange.echo.lacking(past);
+    return past == null ? Stream.empty() : exchange.echo.lacking(past).filter(hung::contains);
   }
 
   /** The other members that have given all that they held, once it has passed. */

@@ -32,6 +32,9 @@ final class Pull {
   /** What a reply brings is passed on at its end, or this often while it lasts. */
   private static final long PASS_ON_US = SECOND;
 
+  /** On a full link one reply could take an hour, for which the other files would wait. */
+  private static final long FILE_TURN_US = 30 * SECOND;
+
   /** Asks take the lowest ranges first, so that honest replies leave no more than this open. */
   private static final int MAX_RANGES = 16 * Range.MAX_PARTS * Query.MAX_IN_ASK;
 
@@ -64,6 +67,7 @@ final class Pull {
   private final Slack slack = new Slack();
   private FeedIntake intake;
   private long serial;
+  private long askedUs;
   private long resumeAt;
   private boolean progressed;
   private boolean isTakingTurn;
@@ -223,6 +227,7 @@ final class Pull {
       return null;
     }
     serial = itsSerial;
+    askedUs = records.nowUs();
     slack.onAsk(records.nowUs());
     progressed = false;
     dueUs = patience.onAsk(records.nowUs(), lacksPartOf(Feeds.FILES));
@@ -286,6 +291,7 @@ final class Pull {
   }
 
   private void takeParts() {
+    long pieceUs = records.nowUs();
     try {
       while (!parts.isEmpty()) {
         if (!kept.live().recent.hasReached(awaited)) {
@@ -299,12 +305,19 @@ final class Pull {
     }
     if (reply.isComplete() && !progressed) {
       fail();
-    } else if (reply.isComplete() || !isAsking()) {
+    } else if (reply.isComplete() || !isAsking() || isFileTurnOver(pieceUs)) {
       endAsk();
       endedUs = isDone() ? records.nowUs() : endedUs;
       patience.onSuccess();
       dueUs = 0;
     }
+  }
+
+  /** It ends just after a part has been taken, so that next to nothing is wasted. */
+  private boolean isFileTurnOver(long pieceUs) {
+    return Feeds.FILES.contains(resumeAt)
+        && gainedUs >= pieceUs
+        && pieceUs >= askedUs + FILE_TURN_US;
   }
 
   private void onPart(Reader in) {

@@ -290,6 +290,29 @@ class BarrierTest extends KeptCamp {
   }
 
   @Test
+  void aMemberThatLeavesAndReturnsDuringAReadersWaitIsNotTakenForAHungDisk() {
+    camp.link(bo, ana, cy);
+    camp.settle();
+    cy.tamper = _ -> new byte[0];
+    meet(List.of(ana, bo, cy), List.of());
+    camp.settle();
+    assertThat(ana.page().caughtUp()).isFalse();
+    bo.tamper = piece -> Piece.isOf(Topic.REPLY, piece) ? new byte[0] : piece;
+    bo.put("road", "closed");
+    camp.runFor(2 * SECOND);
+    camp.cut(ana, cy);
+    show(ana, bo);
+    camp.runFor(2 * SECOND);
+    meet(List.of(ana, bo, cy), List.of());
+    bo.tamper = piece -> piece;
+    camp.runFor(30 * SECOND);
+
+    assertThat(ana.page())
+        .extracting(Replica.Page::caughtUp, Replica.Page::failure)
+        .containsExactly(true, null);
+  }
+
+  @Test
   void aDeviceOutsideTheViewIsToldOrdersAndKeysWhileItsAuthorGoesOn() {
     show(ana);
     ana.tell(replica -> replica.kept().onBelonging(belonging(List.of(ana, cy), ana)));

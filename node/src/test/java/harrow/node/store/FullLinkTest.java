@@ -7,9 +7,10 @@ import harrow.node.store.Camp.Node;
 import harrow.protocol.bulk.Piece;
 import harrow.protocol.bulk.Piece.Topic;
 import harrow.store.PostReader;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;
 
@@ -20,7 +21,21 @@ class FullLinkTest extends KeptCamp {
   @Test
   void aFileArrivesThoughItsPiecesAreOftenMoreThanTenSecondsApart() {
     ExpiredFilesTest.sendFiles(ana, 1, 20_000, HOUR_S);
-    Queue<byte[]> queued = new ArrayDeque<>();
+
+    assertThat(trickleForSevenMinutes()).containsExactly(20_000L);
+  }
+
+  @Test
+  void longFilesThenTakeTurnsWithinAReply() {
+    ExpiredFilesTest.sendFiles(ana, 2, 200_000, HOUR_S);
+
+    assertThat(trickleForSevenMinutes()).hasSize(2).allMatch(bytes -> bytes > 0);
+  }
+
+  /** Returns how much of each file bo then has. */
+  private List<Long> trickleForSevenMinutes() {
+    Queue<byte[]> queued =
+        new PriorityQueue<>(Comparator.comparing(piece -> Piece.read(piece).index()));
     ana.tamper =
         piece -> {
           if (!Piece.isOf(Topic.FILE_REPLY, piece)) {
@@ -34,15 +49,17 @@ class FullLinkTest extends KeptCamp {
         };
     camp.link(ana, bo);
     long link = bo.links.keySet().iterator().next().id();
-    for (int step = 0; step < 40; step++) {
+    for (int step = 0; step < 42; step++) {
       churn(step % 2 == 0 ? 8 : 12);
       if (queued.poll() instanceof byte[] piece) {
         bo.tell(replica -> replica.onPiece(link, piece));
       }
     }
 
-    var id = ((PostReader.Message) after(bo, null).entries().getLast()).id();
-    assertThat(bo.with(it -> it.kept().reader().file(id, 0)).heldBytes()).isEqualTo(20_000);
+    return after(bo, null).entries().stream()
+        .map(entry -> ((PostReader.Message) entry).id())
+        .map(id -> bo.with(it -> it.kept().reader().file(id, 0)).heldBytes())
+        .toList();
   }
 
   @Test
