@@ -3,16 +3,18 @@ package harrow.cli.field;
 import harrow.cli.field.Field.Laptop;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
- * A seeded history in which two clients at each of three sites change the same few markers, among
- * kills of nodes and servers, and splits. In the end every client must have each marker's last
- * change.
+ * A seeded history in which two clients at each of several servers change the same few markers,
+ * among kills of nodes and servers, and splits. In the end every client must have each marker's
+ * last change.
  */
 final class TakHistory {
   private static final int MARKERS = 8;
@@ -25,38 +27,42 @@ final class TakHistory {
   private final List<Site> sites = new ArrayList<>();
   private final Map<String, String> expected = new TreeMap<>();
   private final List<String> story = new ArrayList<>();
+  private final Set<Laptop> withoutNode = new HashSet<>();
   private int serial;
 
   private final class Site {
     final Laptop laptop;
+    final String address;
     final List<Job> clients = new ArrayList<>();
     Job server;
-    boolean hasNode = true;
 
     Site(Laptop laptop) {
       this.laptop = laptop;
+      address =
+          "127.0.0.1:" + (8087 + sites.stream().filter(it -> it.laptop.equals(laptop)).count());
       serve();
     }
 
     void serve() {
-      server = TakIT.serve(laptop);
+      server =
+          laptop.start("exec harrow tak --group ops --listen " + address).shows("TAK is served");
       clients.clear();
-      clients.add(TakIT.client(laptop, TakIT.LOCAL));
-      clients.add(TakIT.client(laptop, TakIT.LOCAL));
+      clients.add(TakIT.client(laptop, address));
+      clients.add(TakIT.client(laptop, address));
     }
 
     void startNode() {
-      if (!hasNode) {
+      if (withoutNode.remove(laptop)) {
         laptop.startNode();
       }
-      hasNode = true;
     }
   }
 
-  TakHistory(Field field, long seed) {
+  /** A laptop has a server for each time that it is named. */
+  TakHistory(Field field, List<Laptop> laptops, long seed) {
     this.field = field;
     random = new Random(seed);
-    field.laptops().forEach(laptop -> sites.add(new Site(laptop)));
+    laptops.forEach(laptop -> sites.add(new Site(laptop)));
   }
 
   void play(int steps) throws IOException, InterruptedException {
@@ -81,17 +87,17 @@ final class TakHistory {
     field.heal();
     sites.forEach(Site::startNode);
     for (Site site : sites) {
-      site.clients.add(TakIT.client(site.laptop, TakIT.LOCAL));
+      site.clients.add(TakIT.client(site.laptop, site.address));
     }
     awaitTheMap();
   }
 
   private void toggleNode(Site site) {
-    note(site, site.hasNode ? "node killed" : "node started");
-    if (site.hasNode) {
+    if (withoutNode.add(site.laptop)) {
+      note(site, "node killed");
       site.laptop.node.kill();
-      site.hasNode = false;
     } else {
+      note(site, "node started");
       site.startNode();
     }
   }
@@ -143,6 +149,6 @@ final class TakHistory {
   }
 
   private void note(Site site, String what) {
-    story.add(site.laptop.name + ": " + what);
+    story.add(site.laptop.name + " " + site.address + ": " + what);
   }
 }

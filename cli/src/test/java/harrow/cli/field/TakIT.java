@@ -150,7 +150,13 @@ class TakIT {
     /** Replay another history with {@code -Dharrow.tak.seed}. */
     @Test
     void severalWritersEndWithOneMapThroughRestartsAndSplits() throws Exception {
-      new TakHistory(field, Long.getLong("harrow.tak.seed", 1)).play(60);
+      new TakHistory(field, field.laptops(), Long.getLong("harrow.tak.seed", 1)).play(60);
+    }
+
+    @Test
+    void soDoThoseOfServersThatShareANode() throws Exception {
+      List<Laptop> laptops = List.of(field.ana, field.ana, field.ben);
+      new TakHistory(field, laptops, Long.getLong("harrow.tak.seed", 1)).play(30);
     }
 
     @Test
