@@ -1102,3 +1102,4 @@ Their pages were written while they were open.
 - [B2860](bugs/B2860-stray-quote-swallows-rows.md): a stray quotation mark and a later one swallowed a roster's rows
 - [B2861](bugs/B2861-total-is-enrolled.md): a row of totals was enrolled as a device
 - [B2862](bugs/B2862-name-becomes-a-date.md): a spreadsheet made a date of a device's name
+- [B2863](bugs/B2863-export-grows-with-the-keys.md): an export's memory still grew with the record's keys

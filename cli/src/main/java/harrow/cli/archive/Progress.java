@@ -1,14 +1,8 @@
 package harrow.cli.archive;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import harrow.client.Stamp;
-import harrow.client.Value;
 import harrow.store.kept.MessageId;
-import harrow.store.kept.Spans;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -17,12 +11,6 @@ import org.jspecify.annotations.Nullable;
  * read back, so no kill can leave it at odds with them.
  */
 final class Progress {
-  /** Overflow forgets the first, which may then get a second line. An export merges the two. */
-  private static final int MAX_STAMPS = 16;
-
-  /** A message that is not proved must not stand in for the true one with its id. */
-  private record Feed(String author, long nonce, boolean isProved) {}
-
   /** A file that is still to be fetched, and when its message expires. */
   record Owed(long bytes, long untilMs) {}
 
@@ -52,11 +40,6 @@ final class Progress {
 
   /** Why it is not in the group. */
   String absence = "";
-
-  private final Map<Feed, Spans> kept = new HashMap<>();
-
-  /** For each key and author, the stamps that were recorded last, in that order. */
-  private final Map<List<String>, List<Stamp>> values = new HashMap<>();
 
   /** Since the last start. A damaged line may have been a message, which is then told again. */
   private boolean hasDamage;
@@ -91,7 +74,6 @@ final class Progress {
         isPresent = false;
       }
       case "kept" -> onKept(line);
-      case "value" -> onValue(line);
       case "file" -> {
         if (!line.has("owed")) {
           owedFiles.remove(line.path("id").asText());
@@ -109,47 +91,9 @@ final class Progress {
       hasDamage = true;
       return;
     }
-    Feed feed = new Feed(id.author(), id.nonce(), line.path("proved").asBoolean());
-    kept.computeIfAbsent(feed, _ -> new Spans()).add(id.seq());
     if (line.has("file")) {
       long untilMs = line.path("at_ms").asLong() + line.path("expires_ms").asLong();
       owedFiles.put(id.text(), new Owed(line.at("/file/bytes").asLong(), untilMs));
     }
-  }
-
-  /** A live put that is not proved may be anybody's, and so must not stand in for the true one. */
-  private void onValue(ObjectNode line) {
-    if (line.path("proved").asBoolean()) {
-      List<Stamp> stamps =
-          values.computeIfAbsent(
-              List.of(line.path("key").asText(), line.path("from").asText()),
-              _ -> new ArrayList<>(1));
-      Stamp stamp = new Stamp(line.path("stamp").asText());
-      stamps.remove(stamp);
-      stamps.add(stamp);
-      if (stamps.size() > MAX_STAMPS) {
-        stamps.removeFirst();
-      }
-    }
-  }
-
-  /**
-   * A node tells all its values at each join. One with a lower stamp may yet come as a conflict.
-   */
-  boolean has(Value value) {
-    return values
-        .getOrDefault(List.of(value.key(), value.author()), List.of())
-        .contains(value.stamp());
-  }
-
-  /** A node whose disk was restored or emptied tells its messages again. */
-  boolean has(String messageId, boolean isProved) {
-    MessageId id = MessageId.parse(messageId);
-    return has(id, true) || has(id, isProved);
-  }
-
-  private boolean has(MessageId id, boolean isProved) {
-    return kept.get(new Feed(id.author(), id.nonce(), isProved)) instanceof Spans numbers
-        && numbers.contains(id.seq());
   }
 }

@@ -41,6 +41,7 @@ final class Recorder implements Closeable {
   final CompletableFuture<Void> ended = new CompletableFuture<>();
 
   private final Progress progress = new Progress();
+  private final Recorded recorded = new Recorded();
   private final RecordFile file;
   private final String group;
   private final LongSupplier wallMs;
@@ -55,7 +56,7 @@ final class Recorder implements Closeable {
   Recorder(Path directory, String group, LongSupplier wallMs) throws IOException {
     this.group = group;
     this.wallMs = wallMs;
-    file = RecordFile.toAppend(directory, (line, _) -> progress.take(line));
+    file = RecordFile.toAppend(directory, (line, _) -> note(line));
     latest = progress.last;
     moments = new KeptMoments(latest);
     if (!progress.group.isEmpty() && !progress.group.equals(group)) {
@@ -139,7 +140,7 @@ final class Recorder implements Closeable {
   }
 
   private void onStored(Value value) {
-    if (!progress.has(value) && !value.unknown()) {
+    if (!recorded.has(value) && !value.unknown()) {
       ObjectNode line = line("value").put("from", value.author()).put("proved", true);
       if (value.cleared() && value.revoked().isEmpty()) {
         line.put("reason", "it was cleared, or has expired");
@@ -176,7 +177,7 @@ final class Recorder implements Closeable {
   private void onLive(KeptMessage message) {
     Moment told = now();
     moments.onLive(message, told);
-    if (message.key().isPresent() && !progress.has(message.id(), message.proved())) {
+    if (message.key().isPresent() && !recorded.has(message.id(), message.proved())) {
       write(kept(message, told));
     }
   }
@@ -184,7 +185,7 @@ final class Recorder implements Closeable {
   private void onStored(KeptMessage message, String cursor) {
     Moment live = moments.takeLive(message);
     boolean addsMarks = live != null && (message.unordered() || !message.conflicts().isEmpty());
-    if (addsMarks || !progress.has(message.id(), message.proved())) {
+    if (addsMarks || !recorded.has(message.id(), message.proved())) {
       Moment told = live != null ? live : moments.ofUnheard(message, now());
       write(kept(message, told).put("cursor", cursor));
     }
@@ -233,6 +234,11 @@ final class Recorder implements Closeable {
     append(line);
   }
 
+  private void note(@Nullable ObjectNode line) {
+    progress.take(line);
+    recorded.take(line);
+  }
+
   private void markUnrecorded(String reason) {
     append(line("unrecorded").put("since_ms", progress.wholeMs).put("reason", reason));
   }
@@ -241,7 +247,7 @@ final class Recorder implements Closeable {
     if (hasStarted && !ended.isDone()) {
       try {
         file.append(line);
-        progress.take(line);
+        note(line);
         isDirty = true;
         hasNews |= !line.has("asked_ms");
       } catch (IOException e) {

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -17,6 +18,29 @@ class ArchiveIT {
   private static final int ORDERS = 300;
 
   @TempDir private Path dir;
+
+  /** What a recorder remembers of so many keys does not fit in that heap. */
+  @Test
+  void anExportsMemoryDoesNotGrowWithTheKeys() throws IOException {
+    int keys = 100_000;
+    String put =
+        """
+        {"event":"value","at_ms":%d,"from":"cy","proved":true,"key":"tak/%1$036d","stamp":"%1$016x-%1$016x","text":"x"}\
+        """;
+    Path record = Files.createDirectory(dir.resolve("keys"));
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        """
+        {"event":"start","at_ms":0,"format":1,"group":"ops","recorder":"hq","cursor":""}\
+        """);
+    IntStream.rangeClosed(1, keys).mapToObj(put::formatted).forEach(lines::add);
+    Files.write(record.resolve("record.jsonl"), lines);
+
+    try (Field field = new Field(dir)) {
+      String export = "HARROW_JAVA_OPTS=-Xmx24m harrow archive export '%s' --json | wc -l";
+      assertThat(field.ana.run(export.formatted(record)).out()).isEqualTo(keys + "\n");
+    }
+  }
 
   @Test
   void twoSitesRecordsMakeOneTimelineThroughKillsAndACut() throws IOException {
