@@ -168,6 +168,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [Checking every delivery without keeping it](condensed-checking.md)
 - [A stricter judge](stricter-judge.md)
 - [Older tests that were changed](changed-tests.md)
+- [Eight scripts that can no longer be set up](successors-of-scripts.md)
 - [Telling worse from unlucky in the lab's tests](worse-or-unlucky.md)
 - [Cutting the power in the tests](power-cuts.md)
 - [Draws for the tests of `protocol` and `security`](test-draws.md)
@@ -1103,3 +1104,4 @@ Their pages were written while they were open.
 - [B2861](bugs/B2861-total-is-enrolled.md): a row of totals was enrolled as a device
 - [B2862](bugs/B2862-name-becomes-a-date.md): a spreadsheet made a date of a device's name
 - [B2863](bugs/B2863-export-grows-with-the-keys.md): an export's memory still grew with the record's keys
+- [B2880](bugs/B2880-revoked-namesake-delays-a-heal.md): a revoked namesake that falls silent makes a heal late

@@ -40,6 +40,20 @@ The others, a SIGTERM one second after a start (B514) and a starved node among c
 Such a run still fails, by its needless view. The test now asks that each of three seeds fail, and that messages be missed under one at least. A second reader found that looser in one respect, since any seed may now be that one, and had the control run under all three.
 That still left one redraw in sixteen red, since three seeds in a row can all be in time. It now plays further seeds, up to sixteen, until one has missed a message. Each must still fail with the fault, and pass without.
 
+## Twelve that changed after ae18ae94
+
+A model that had written none of these changes read each in full.
+
+| test | verdict |
+| --- | --- |
+| `RecordTest`, `CursorsTest`, `HandoverTest`, `Region` | No assertion changed. Cases were added, or the set-up moved. |
+| `VersionTest`, `Camp` | Stricter: version 8 is refused too, and `caughtUp` also needs the reader's barrier. |
+| the hunt's `Hunt`, `Plan` and `Run` | An ordinary seed has the same dice, waits and judges. Only `--busy` waits on for as long as debts fall. |
+| `SharedMapTest` | Three cases follow a changed design: only a marker's latest change is put, and a late one is put with its date. What clients are shown is asked as exactly. The played store now does the ranking, so that rests on `DatedPutTest`. |
+| `GapsTest` | Three cases follow a changed promise (B1491). One had been deleted, and is back under the new promise. |
+| `UnheardLeaveTest` | **Eased:** its fix gave the first case a second witness. The case with one is back, and passes. |
+| `IndexDamageTest` | The older case is unchanged. A new one asserted nothing unless the neighbour caught up. It must now be told why it does not. |
+
 ## Cases that had been dropped or eased
 
 | case | now |

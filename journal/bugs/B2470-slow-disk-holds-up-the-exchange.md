@@ -11,3 +11,4 @@
 A first rule let the first by name of two slow neighbours stand aside. Detours make new neighbours, so one chain of six slow disks took turns for ever. Now a node that meets an unsound neighbour stays in the tree's exchange for the rest of the view. So slow disks that are neighbours may be no quicker than before.
 
 **Test.** `ExchangeTest.neighboursExchangeAroundASlowDisk`, `andDoSoBeforeItsFirstOffer`, `aFleetOfSlowDisksCatchesUpAndFallsSilent` and `CommitTimesTest`.
+Such a disk is still called "not answering" at times, and `SlowSyncTest` has that as an expected failure.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import harrow.crypto.CredentialFiles;
+import harrow.crypto.EarlierAuthority;
 import harrow.crypto.Identity;
 import harrow.crypto.Revocation;
 import harrow.node.fleet.AssignmentFiles;
@@ -525,6 +526,33 @@ class CaTest {
     succeed("revoke ~/backup --deputy north --keep ben --out ~");
 
     assertThat(revocationOfBen().generation()).isEqualTo(Revocation.FOR_EVER);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ben, --deputy north", "--deputy north, ben"})
+  void norThatOfADeviceWhichWasIssuedAgainToOutlastIt(String first, String second)
+      throws IOException {
+    succeed("appoint ~/ca north --groups ops --out ~ ben");
+    assertThat(run("issue ~/ca --groups ops --out ~/keys ben").exit()).isZero();
+
+    succeed("revoke ~/ca --out ~ " + first);
+    succeed("revoke ~/ca --out ~ " + second);
+
+    assertThat(revocationOfBen().covers(identity("keys/ben").credential())).isTrue();
+  }
+
+  @Test
+  void norAnEarlierVersionsWhichTheLedgerDoesNotKnow() throws IOException {
+    succeed("appoint ~/ca north --groups ops --out ~ ben");
+    assertThat(run("issue ~/ca --groups ops --out ~/keys ben").exit()).isZero();
+    var stolen = identity("keys/ben").credential();
+    CredentialFiles.saveRevocation(
+        home.resolve("ben.revocation"),
+        EarlierAuthority.revoke(CredentialFiles.loadCa(home.resolve("ca")), "ben"));
+
+    assertThat(run("revoke ~/ca --deputy north --out ~").exit()).isZero();
+
+    assertThat(revocationOfBen().covers(stolen)).isTrue();
   }
 
   @Test

@@ -163,6 +163,26 @@ class AnnounceIT {
     }
   }
 
+  @Test
+  void norForOneThatWasIssuedAgainToOutlastIt() throws Exception {
+    for (String verb :
+        List.of(
+            "appoint %s/ca north --out %1$s --groups ops ben north-01",
+            "issue %s/ca --out %1$s --groups ops* ben")) {
+      String line = machine.launcher + " ca " + verb.formatted(directory);
+      assertThat(machine.run("", line.split(" ")).status()).isZero();
+    }
+    try (Line atAna = ana.start().connect().join();
+        Line atBen = ben.start().connect().join()) {
+      atAna.awaitMembers(2);
+
+      Ended ended = revoke("--deputy=north");
+      assertThat(ended.output()).doesNotContain("NOT shut out", "old copy", "warning");
+      assertThat(ended.status()).isZero();
+      assertThat(atBen.status().get("revoked_up_to").get("ben").asInt()).isEqualTo(1098);
+    }
+  }
+
   /** Each answer takes a tenth of a second, and the last file must not wait for all of them. */
   @Test
   void manyShortWaitsDoNotAddUp() throws Exception {

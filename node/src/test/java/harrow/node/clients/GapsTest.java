@@ -211,6 +211,21 @@ class GapsTest {
     }
   }
 
+  /** The disk may be old, so only a client's own word spares it the gap (B1491). */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aVisitThatEndedBeforeARestartGivesNoGapToAClientThatIsNew(boolean passes) {
+    joinUnsaid(pair.add("cy"), true).leave().await(Notice.Left.class);
+    pair.runFor(10_000);
+    Switchboard node = pair.restartLast("cy", true);
+    node.onEarlierJoin();
+
+    Client fresh = pair.new Client(node).ask(new Request.Join(GROUP, Optional.empty(), passes));
+    fresh.await(Notice.View.class);
+    assertThat(gaps(fresh)).isEmpty();
+    assertThat(gaps(joinUnsaid(node, passes))).containsExactly("REJOIN []");
+  }
+
   /** An old disk and a full one both leave the memory from before the client came. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

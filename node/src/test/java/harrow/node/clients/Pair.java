@@ -117,6 +117,11 @@ final class Pair {
     return start(name, nodes.size() + 1, 1);
   }
 
+  /** On a machine of its own, even if another runs under that name. */
+  Switchboard add(Identity identity) {
+    return start(identity, nodes.size() + 1, 1, Memory.EMPTY);
+  }
+
   Client join(Switchboard node) {
     return new Client(node).join();
   }

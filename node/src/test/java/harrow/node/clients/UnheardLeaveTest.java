@@ -6,16 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.node.clients.Pair.Client;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** G8: cy leaves where nobody hears it, loses that disk, and joins again from an empty one. */
 class UnheardLeaveTest {
   private final Pair net = new Pair();
   private Runnable restore;
 
-  @BeforeEach
-  void leaveUnheardAndJoinAgain() {
+  private void leaveUnheardAndJoinAgain(boolean boComes) {
     Client ana = net.join(net.ana);
     Switchboard cy = net.add("cy");
     Client first = net.join(cy);
@@ -29,17 +29,22 @@ class UnheardLeaveTest {
 
     net.boot++;
     Client second = net.join(net.restartLast("cy", false));
-    var _ = net.join(net.bo);
-    ana.awaitMembers(3);
+    if (boComes) {
+      var _ = net.join(net.bo);
+    }
+    ana.awaitMembers(boComes ? 3 : 2);
     net.runFor(5 * SECOND);
     second.leave();
-    ana.awaitMembers(2);
+    ana.awaitMembers(boComes ? 2 : 1);
     net.runFor(5 * SECOND);
     assertThat(missedAt(net.ana)).containsExactly("cy");
   }
 
-  @Test
-  void theLaterJoinStandsWhenTheDiskWithTheLeaveIsRestored() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theLaterJoinStandsWhenTheDiskWithTheLeaveIsRestored(boolean boComes) {
+    leaveUnheardAndJoinAgain(boComes);
+
     var _ = restoreCy();
 
     assertThat(missedAt(net.ana)).containsExactly("cy");
@@ -47,6 +52,7 @@ class UnheardLeaveTest {
 
   @Test
   void evenIfTheOnlyWitnessHasRestarted() {
+    leaveUnheardAndJoinAgain(true);
     net.boot++;
     Switchboard ana = net.restartAna();
     var _ = net.join(ana).awaitMembers(2);
@@ -58,6 +64,7 @@ class UnheardLeaveTest {
 
   @Test
   void andAtAMemberThatSawOnlyTheLaterRun() {
+    leaveUnheardAndJoinAgain(true);
     var _ = restoreCy();
 
     assertThat(missedAt(net.bo)).containsExactly("cy");
@@ -65,6 +72,7 @@ class UnheardLeaveTest {
 
   @Test
   void aLeaveOfTheRestoredRunEndsIt() {
+    leaveUnheardAndJoinAgain(true);
     Switchboard cy = restoreCy();
 
     net.new Client(cy).ask(new Request.Resign(GROUP, null));

@@ -234,11 +234,11 @@ final class Region implements AutoCloseable {
       };
     }
 
-    /** Its state directory is empty from its next start on. The spare place is as it was. */
     void emptySpare() {
       assertThat(directory.resolve(name).resolve("assigned").toFile().delete()).isTrue();
     }
 
+    /** Its state directory is empty from its next start on. The spare place is as it was. */
     void emptyState() {
       disks++;
       memory = Memory.EMPTY;

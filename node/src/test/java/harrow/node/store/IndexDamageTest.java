@@ -155,8 +155,10 @@ class IndexDamageTest extends KeptCamp {
     }
 
     Replica.Page page = bo.page();
-    if (page.caughtUp() && page.failure() == null) {
+    if (page.caughtUp()) {
       assertThat(page.values()).as("the values of one that has caught up").hasSizeGreaterThan(4);
+    } else {
+      assertThat(page.failure()).contains("another member's disk");
     }
   }
 

@@ -12,9 +12,11 @@ import harrow.protocol.Internals;
 import harrow.protocol.api.Status;
 import harrow.protocol.frame.StreamFrame.Submit;
 import harrow.protocol.ordering.View;
+import harrow.protocol.station.Promised;
 import harrow.security.mesh.Host;
 import harrow.security.mesh.Implant;
 import harrow.security.mesh.Mesh;
+import harrow.testing.OpenBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -148,6 +150,30 @@ class ReissueTest {
     mesh.runFor(5 * SECOND);
 
     assertThat(eve.status().peers()).map(Status.Peer::reach).contains(Status.Reach.REFUSES_US);
+  }
+
+  /** Each side has a device under that name, and the revoked one falls silent as they meet. */
+  @Test
+  @OpenBug(id = "B2880", failsWith = "the time that the heal took")
+  void aRevokedNamesakeThatFallsSilentDelaysNoHeal() {
+    Host bo = mesh.start(mesh.enrol("bo", GROUP), "").join(GROUP);
+    Host lost = mesh.start(mesh.enrol("ben", GROUP), "").join(GROUP);
+    mesh.awaitView(10 * SECOND, List.of(ana, bo, lost));
+    mesh.runFor(6 * SECOND);
+    mesh.split(List.of(bo, lost));
+    ana.revoke(EarlierAuthority.revoke(mesh.ca, "ben").encode());
+    Host next = mesh.start(mesh.enrol("ben", GROUP), "").join(GROUP);
+    mesh.awaitView(10 * SECOND, List.of(ana, next));
+    mesh.runFor(16 * SECOND);
+
+    lost.freeze(true);
+    mesh.heal();
+    long healedUs = mesh.nowUs();
+    mesh.awaitView(30 * SECOND, List.of(ana, bo, next));
+
+    assertThat(mesh.nowUs() - healedUs)
+        .as("the time that the heal took")
+        .isLessThanOrEqualTo(Promised.HEAL_US);
   }
 
   private void assertIsKeptOutAndSaysSo(Host out, List<Host> members) {
