@@ -171,7 +171,7 @@ final class Traffic {
     if (view != null) {
       view.shed(station.backlogs.isOverdrawnBy(view.weight()));
       // A sequencer's log grows only by what it has taken in already.
-      if (station.backlogs.isOverdrawnFirmlyBy(view.orderedWeight()) && !view.isSequencer()) {
+      if (!view.isSequencer() && station.backlogs.isOverdrawnFirmlyBy(view.orderedWeight())) {
         satedView = view.id();
       }
     }

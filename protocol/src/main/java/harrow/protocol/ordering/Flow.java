@@ -151,6 +151,7 @@ final class Flow {
    * overdrawn, since what comes down cannot be shed, and ends its view if it does not fit.
    */
   void shed(boolean isOverdrawn) {
+    station.backlogs.notePassing(weight());
     shedding = isOverdrawn || weight() > station.backlogs.lendable();
     if (shedding && numbering != null) {
       numbering.dropEarly();

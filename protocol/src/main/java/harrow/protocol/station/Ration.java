@@ -9,8 +9,8 @@ public final class Ration {
   private final long bytes;
   private long counted;
   private long spent;
-  private long countedFirm;
-  private long firm;
+  private long countedPassing;
+  private long passing;
   private int groups = 1;
   private long share = Long.MAX_VALUE;
 
@@ -25,12 +25,15 @@ public final class Ration {
   }
 
   /**
-   * Notes the part of a group's use that cannot be shed, and returns whether that must grow no
-   * more. It is not blamed for a ration that is mostly spent on what can.
+   * So much of what has just been counted is on its way up, and takes no more while it is short.
    */
+  public void notePassing(long used) {
+    countedPassing += used;
+  }
+
+  /** Whether a use that cannot be shed must end. It is not blamed for what is merely passing. */
   public boolean isOverdrawnFirmlyBy(long used) {
-    countedFirm += used;
-    return exceedsShare(used) && firm > bytes / 2;
+    return exceedsShare(used) && spent - passing > bytes / 2;
   }
 
   /**
@@ -70,7 +73,7 @@ public final class Ration {
     this.groups = Math.max(1, groups);
     share = counted > bytes ? bytes / this.groups : Long.MAX_VALUE;
     spent = counted;
-    firm = countedFirm;
-    counted = countedFirm = 0;
+    passing = countedPassing;
+    counted = countedPassing = 0;
   }
 }

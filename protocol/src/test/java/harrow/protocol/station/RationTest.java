@@ -26,7 +26,7 @@ class RationTest {
 
   private void count(long used, long firm) {
     ration.isOverdrawnBy(used);
-    ration.isOverdrawnFirmlyBy(firm);
+    ration.notePassing(used - firm);
     ration.endPoll(2);
   }
 }
