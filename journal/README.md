@@ -255,7 +255,7 @@ The reports of the large runs are in [results/](results).
 - [B228](bugs/B228-cookies-fill-an-uplink.md): a stranger's junk draws replies that fill a thin uplink
 - [B233](bugs/B233-name-not-followed.md): a peer's name is not followed to its other addresses
 - [B235](bugs/B235-fade-before-full-queues.md): a fade that is followed at once by full queues ends a view
-- [B1630](bugs/B1630-fade-on-a-thin-lossy-uplink.md): a fade on a thin, lossy uplink now and then ends the view
+- [B1630](bugs/B1630-fade-on-a-thin-lossy-uplink.md): a key's renewal was taken for a fade that ended the view
 - [B1631](bugs/B1631-starved-forwarder-keeps-children.md): a starved forwarder seemed to keep some children
 - [B1632](bugs/B1632-repeated-questions-on-thin-uplinks.md): the repeated questions of R7 cost needless views on thin uplinks
 - [B1860](bugs/B1860-relays-in-use-are-lost.md): sides stayed apart once the relays in use were lost

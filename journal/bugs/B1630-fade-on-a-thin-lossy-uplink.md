@@ -1,6 +1,9 @@
-# B1630: a fade on a thin, lossy uplink now and then ends the view
+# B1630: a key's renewal was taken for a fade that ended the view
 
-**Open.** `NarrowUplinkTest.noFadeEndsAView` plays sixty fades of 0.5 s on congested uplinks with 3% loss. It is costly, so it ran under two draws only, and both passed.
-Two more bytes in each member's listing redrew its luck, and one draw failed. Under 40 draws it then failed 16 times without that change, and 16 times with it. So about one fade in a hundred costs a view.
+**Found by** a change that redrew the test's luck.
 
-The cause has not been traced.
+**How it showed.** `NarrowUplinkTest.noFadeEndsAView` plays sixty fades of 0.5 s on congested uplinks with 3% loss. It saw one view too many in 16 of 40 draws, and we wrote that about one fade in a hundred costs a view.
+
+**Cause.** That was wrong. A trace showed no verdict at all. The test lasts 45 minutes, and a key is renewed after 40 to 55, which is in about 35% of the draws.
+
+**Fix.** The test allows one view whose cause is the key's age, and no other. Its fades, traffic and seeds are as they were, and it is no longer listed as an open bug.

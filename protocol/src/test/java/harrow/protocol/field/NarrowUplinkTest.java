@@ -11,6 +11,7 @@ import static harrow.protocol.station.Promised.SPLIT_US;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.protocol.api.Address;
+import harrow.protocol.api.Event;
 import harrow.protocol.api.Memory;
 import harrow.protocol.api.Payload;
 import harrow.protocol.api.Priority;
@@ -168,7 +169,7 @@ class NarrowUplinkTest {
     field.set(new Weather(0, 40 * MS, 0.03, 0));
     List<Machine> members = congested(4);
     members.forEach(member -> member.uplinkRate = LEAST_UPLINK_RATE);
-    int views = members.getFirst().viewsInstalled;
+    members.getFirst().forgetEvents();
 
     for (int fade = 0; fade < 60; fade++) {
       Machine fading = members.get(fade % 4);
@@ -180,9 +181,10 @@ class NarrowUplinkTest {
       }
     }
 
-    // B1630 explains one fade in a hundred, and so few draws are run that its rate judges nothing.
-    assertThat(members.getFirst().viewsInstalled - views).as("views for sixty fades").isLessThan(5);
-    assertThat(members.getFirst().viewsInstalled).isEqualTo(views);
+    // That takes 45 minutes, and a key is renewed after 40 to 55.
+    assertThat(members.getFirst().all(Event.View.class).stream().map(Event.View::cause).toList())
+        .as("the causes of views in sixty fades")
+        .isIn(List.of(), List.of("age"));
   }
 
   /** B273. Alone it would take a little over a second. */
