@@ -188,6 +188,8 @@ class RosterTest {
         "name,note,groups\nana,\"big,ops\nben,screen 7\",ops",
         "note,name,groups\n\"big,ana,ops\nscreen 7\",ben,ops",
         "note,groups,name\r\"big,ops,ana\rscreen 7\",\"ops,boats\",ben",
+        "name,groups,note\nana,ops,\"big\nCho Li,ops,screen 7\"",
+        "name,groups,note\nana,ops,\"big\nben,ops\"",
         "name,groups,note,size\nana,ops,\"big\nben,ops,,7\"",
         "name,groups,note\nana,\"ops boats,spare\nben,ops,screen 7\"",
         "Fleet\nname,groups,\"note\nana,ops,screen 7\"\nben,ops"

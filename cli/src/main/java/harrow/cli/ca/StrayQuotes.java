@@ -40,12 +40,24 @@ final class StrayQuotes {
     boolean closesAlone = closesIn > 0 && lines.getLast().getLast().isBlank();
     if (closesAlone && (opensAlone || closesIn == column)) {
       return true;
-    } else if (!opensAlone && !closesAlone && holdsOnlyNames(closesIn)) {
-      return false;
     }
     lines.getFirst().addAll(0, row.subList(0, column));
     lines.getLast().addAll(row.subList(column + 1, row.size()));
-    return lines.stream().filter(this::canBeDevice).count() > 1;
+    boolean endsQuotation = !opensAlone && !closesAlone && holdsOnlyNames(closesIn);
+    return repeatGroups(lines)
+        || (!endsQuotation && lines.stream().filter(this::canBeDevice).count() > 1);
+  }
+
+  /** No note does that by chance, so those are devices even if something else is mistyped. */
+  private boolean repeatGroups(List<List<String>> lines) {
+    int column = header.indexOf("groups");
+    List<String> groups =
+        lines.stream()
+            .filter(line -> column < line.size())
+            .map(line -> RosterFile.tidy(line.get(column)))
+            .filter(cell -> !cell.isEmpty())
+            .toList();
+    return groups.stream().distinct().count() < groups.size();
   }
 
   /** No name or address has a mark, so one that touches those can only end a quotation. */
