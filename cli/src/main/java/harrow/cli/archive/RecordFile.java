@@ -10,8 +10,10 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import harrow.cli.front.Json;
 import harrow.crypto.DirectorySync;
+import harrow.crypto.Names;
 import harrow.crypto.SavedText;
 import harrow.crypto.TextFiles;
+import harrow.store.kept.MessageId;
 import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
@@ -144,7 +146,21 @@ final class RecordFile implements Closeable {
     if (line != null && line.path("format").asInt() > FORMAT) {
       throw new IOException(this + " was written by a later version of Harrow");
     }
-    return line != null && line.has("event") && line.has("at_ms") ? line : null;
+    return line != null && line.has("event") && line.has("at_ms") && canNameItsFile(line)
+        ? line
+        : null;
+  }
+
+  /** A file's copy is named by its message's id, which must lead nowhere else. */
+  private static boolean canNameItsFile(ObjectNode line) {
+    try {
+      if (line.has("file")) {
+        var _ = Names.checkNode(MessageId.parse(line.path("id").asText()).author());
+      }
+      return true;
+    } catch (IllegalArgumentException damaged) {
+      return false;
+    }
   }
 
   void append(ObjectNode line) throws IOException {

@@ -37,6 +37,9 @@ final class Timeline implements Closeable {
   private static final List<String> PRIVATE =
       List.of("at_ms", "nth", "told_ms", "cursor", "received_ms", "expires_ms");
 
+  /** The export makes these itself, whatever a line says. */
+  private static final List<String> DERIVED = List.of("time", "group", "sent", "until", "seen");
+
   /** A put has these only where it came live. */
   private static final List<String> OF_LIVE_PUT = List.of("id", "view");
 
@@ -132,7 +135,7 @@ final class Timeline implements Closeable {
   }
 
   private static ObjectNode shared(ObjectNode line) {
-    return line.remove(MARKS).remove(PRIVATE);
+    return line.remove(MARKS).remove(PRIVATE).remove(DERIVED);
   }
 
   /** By the earliest time at which any recorder was told each. */

@@ -151,8 +151,10 @@ public final class ArchiveFuzzer {
       Instant time = Instant.parse(entry.get("time").asText());
       check(!time.isBefore(last), "the timeline goes back");
       last = time;
-      for (JsonNode copy : entry.get("seen").findValues("copy")) {
-        checkIsInside(Path.of(copy.asText()));
+      for (JsonNode account : entry.get("seen")) {
+        if (account.has("copy")) {
+          checkIsInside(Path.of(account.get("copy").asText()));
+        }
       }
     }
     sheet.flush();
