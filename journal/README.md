@@ -1096,6 +1096,7 @@ Their pages were written while they were open.
 - [B2745](bugs/B2745-a-replaced-message-follows-a-later-one.md): a replaced message was told after a later one, just before its replacement
 - [B2747](bugs/B2747-a-gap-for-messages-that-were-all-replaced.md): a device got `may_have_belonged` for messages that had all been replaced
 - [B2775](bugs/B2775-a-record-steers-its-reader.md): an altered record steers its reader
+- [B2776](bugs/B2776-far-groups-shut-out-a-local-one.md): busy far groups shut out a local group's large publication
 - [B2850](bugs/B2850-leave-without-its-second-copy.md): a leave from a named group was undone, although it should have had a second copy
 - [B2851](bugs/B2851-session-gives-up-a-message-that-is-fetched-late.md): a stored session lost kept messages that its node fetched after a restart
 - [B2852](bugs/B2852-anothers-disk-blinds-assign.md): one field device's damaged store hid every instruction

@@ -10,7 +10,7 @@
 
 **Cost.** After a pause, a burst of large publications needs a few round trips to reach the whole window. A link that suddenly turns thin must still drain one whole window. Below about 10 kbit/s, 32 KiB and one large publication still outlast a hold.
 
-**In several groups** each could still have one publication open. A model tester's six cameras in six groups, on 96 kbit/s, had 11 of another sender's 14 lines refused. The bridge cannot see which groups share a link, so it takes all that are slow to share one: their publications of over 4 KiB have one such bound together, and take turns. A group is slow until it has confirmed one of those within 2 s. One that has not moved for 15 s is held, and no longer counts, or it would stop the others. The cost is that a group's first large publication can wait that long beside a slow group, and that slow groups on different links begin one after the other.
+**In several groups** each could still have one publication open. A model tester's six cameras in six groups, on 96 kbit/s, had 11 of another sender's 14 lines refused. The bridge cannot see which groups share a link, so it takes all that are slow to share one: their publications of over 4 KiB have one such bound together, and take turns. A group is slow if its last such took over 2 s. Those that have yet to confirm one share 128 KiB, apart from the slow ones ([B2776](B2776-far-groups-shut-out-a-local-one.md)). One that has not moved for 15 s is held, and no longer counts, or it would stop the others. The cost is that slow groups on different links begin one after the other.
 
 **Left.** The sudden fall of a link, and links below 10 kbit/s. Only turns by client in the node's line would mend those.
 

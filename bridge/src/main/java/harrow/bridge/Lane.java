@@ -316,7 +316,7 @@ final class Lane {
       while (view != null && !paused && (!toResend.isEmpty() || !waiting.isEmpty())) {
         var again = toResend.firstEntry();
         Outgoing next = again == null ? waiting.peek() : again.getValue();
-        if (!window.hasRoomFor(next.publication.content().length())) {
+        if (!window.hasRoom(next.isLarge())) {
           return;
         } else if (again == null) {
           sendFirst(waiting.remove(), view);
@@ -405,16 +405,17 @@ final class Lane {
                   chain,
                   clock.getAsLong());
           undelivered.put(number, copy);
-          window.take(copy.bytes());
+          window.take(copy.bytes(), outgoing.isLarge());
           var _ = attempt.outcome().thenAccept(outcome -> ended(number, copy, outcome));
         });
   }
 
   private void ended(long number, Copy copy, Outcome outcome) {
-    window.release(copy.bytes());
+    window.release(copy.bytes(), copy.outgoing().isLarge());
     boolean isLatest = undelivered.remove(number, copy) || unconfirmed.remove(number, copy);
     if (outcome instanceof Outcome.Confirmed) {
-      window.noteConfirmed(copy.bytes() - Outgoing.OVERHEAD_BYTES, copy.sentMs());
+      window.noteConfirmed(
+          copy.bytes() - Outgoing.OVERHEAD_BYTES, copy.outgoing().isLarge(), copy.sentMs());
       copy.outgoing().verdict.complete(Verdict.SUCCESS);
     } else if (isLatest && copy.outgoing().isBehindAFailure) {
       copy.outgoing().verdict.complete(Verdict.BEHIND_A_REFUSAL);

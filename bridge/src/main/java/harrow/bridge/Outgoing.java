@@ -121,6 +121,10 @@ final class Outgoing {
         : List.of(clientId);
   }
 
+  boolean isLarge() {
+    return publication.content().length() > Window.SMALL_BYTES;
+  }
+
   int queuedBytes() {
     return OVERHEAD_BYTES + publication.packetBytes(1);
   }

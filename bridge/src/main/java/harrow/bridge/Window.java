@@ -4,6 +4,7 @@ import harrow.client.Client;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /**
  * Shares among the groups what a node lets one client have open. A group may have as many sends
@@ -27,14 +28,23 @@ final class Window {
   /** The payload that a group may have open however little it has confirmed. */
   private static final long LEAST_BYTES = 32 << 10;
 
-  /** A publication of up to this size waits for no other group. */
-  private static final long SMALL_BYTES = 4 << 10;
+  /** A larger publication shows a group's {@link Pace}. A smaller one waits for no other group. */
+  static final int SMALL_BYTES = 4 << 10;
 
-  /** A group is slow until it has confirmed a large publication within this time. */
   private static final long QUICK_MS = 2000;
+
+  /** For the groups whose pace is unknown, together. It takes 11 s at 96 kbit/s. */
+  private static final long TRIAL_BYTES = 4 * LEAST_BYTES;
 
   /** One that has not moved for half of a send's usual hold is held, and stops no other. */
   static final long STALLED_MS = 15_000;
+
+  /** Whether a group's last large publication was confirmed within {@link #QUICK_MS}. */
+  private enum Pace {
+    UNKNOWN,
+    QUICK,
+    SLOW
+  }
 
   /** The payload that has been confirmed, decayed exponentially. */
   private final class Drained {
@@ -66,11 +76,11 @@ final class Window {
     drainedSlowly = new Drained();
   }
 
-  private long slowPayloadBytes() {
+  private long largeBytesOf(Predicate<Pace> which) {
     long sinceMs = clock.getAsLong() - STALLED_MS;
     return busy.stream()
-        .filter(each -> !each.isQuick && each.movedMs > sinceMs)
-        .mapToLong(Share::payloadBytes)
+        .filter(each -> which.test(each.pace) && each.movedMs > sinceMs)
+        .mapToLong(each -> each.largeBytes)
         .sum();
   }
 
@@ -79,55 +89,57 @@ final class Window {
     private final Drained drained = new Drained();
     private int open;
     private long openBytes;
-    private boolean isQuick;
+    private long largeBytes;
+    private Pace pace = Pace.UNKNOWN;
 
     /** When it last confirmed one, or began to have any open. */
     private long movedMs = Long.MIN_VALUE;
 
-    boolean hasRoomFor(int nextBytes) {
+    boolean hasRoom(boolean isLarge) {
       return open < free
           && openBytes < Math.min(freeBytes, GROUP_BYTES)
-          && drained.allowsMoreThan(payloadBytes())
-          && (isQuick
-              || nextBytes <= SMALL_BYTES
-              || drainedSlowly.allowsMoreThan(slowPayloadBytes()));
+          && drained.allowsMoreThan(openBytes - (long) open * Outgoing.OVERHEAD_BYTES)
+          && (!isLarge || othersLeaveRoom());
+    }
+
+    private boolean othersLeaveRoom() {
+      return switch (pace) {
+        case QUICK -> true;
+        case UNKNOWN -> largeBytesOf(it -> it == Pace.UNKNOWN) < TRIAL_BYTES;
+        case SLOW -> drainedSlowly.allowsMoreThan(largeBytesOf(it -> it != Pace.QUICK));
+      };
     }
 
     long movedMs() {
       return movedMs;
     }
 
-    private long payloadBytes() {
-      return openBytes - (long) open * Outgoing.OVERHEAD_BYTES;
-    }
-
-    void noteConfirmed(int payloadBytes, long sentMs) {
+    void noteConfirmed(int payloadBytes, boolean isLarge, long sentMs) {
       movedMs = clock.getAsLong();
       drained.add(payloadBytes);
-      if (payloadBytes > SMALL_BYTES) {
-        isQuick = movedMs - sentMs < QUICK_MS;
-      }
-      if (!isQuick) {
-        drainedSlowly.add(payloadBytes);
+      if (isLarge) {
+        pace = movedMs - sentMs < QUICK_MS ? Pace.QUICK : Pace.SLOW;
+        drainedSlowly.add(pace == Pace.SLOW ? payloadBytes : 0);
       }
     }
 
-    void take(int bytes) {
+    void take(int bytes, boolean isLarge) {
       if (open == 0) {
         busy.add(this);
         movedMs = clock.getAsLong();
       }
-      add(1, bytes);
+      add(1, bytes, isLarge);
     }
 
-    void release(int bytes) {
-      add(-1, -bytes);
+    void release(int bytes, boolean isLarge) {
+      add(-1, -bytes, isLarge);
       if (open == 0) {
         busy.remove(this);
       }
     }
 
-    private void add(int sends, int bytes) {
+    private void add(int sends, int bytes, boolean isLarge) {
+      largeBytes += isLarge ? bytes : 0;
       open += sends;
       free -= sends;
       openBytes += bytes;

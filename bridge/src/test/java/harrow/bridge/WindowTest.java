@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the bridge has open at its node shuts out no other sender. The node's disk hangs. */
 class WindowTest extends Rig {
@@ -49,20 +51,44 @@ class WindowTest extends Rig {
     }
   }
 
-  @Test
-  void aGroupThatIsHeldDelaysAnothersFirstLargePublicationAndNoOther() {
-    film("g0");
-    say(CONNECT_3 + publish("g2", "small"));
-    assertThat(sentTo("g2")).hasSize(1);
-    film("g1");
-    pass(Window.STALLED_MS);
-    sentTo("g1").getFirst().outcome().complete(STABLE);
-
-    sentTo("g0").getFirst().outcome().complete(STABLE);
-    for (int confirmed = 1; confirmed < sentTo("g1").size(); confirmed++) {
-      sentTo("g1").get(confirmed).outcome().complete(STABLE);
+  /** B2776. The far groups' publications are small, just small enough, or large. */
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 4096, FRAME_BYTES})
+  void farGroupsThatAreBusyHoldUpNoLocalOnesLargePublications(int farBytes) {
+    for (int group = 0; group < 4; group++) {
+      film("g" + group + "/far", farBytes);
     }
-    assertThat(sentTo("g1")).hasSize(100);
+    for (int confirmed = 0; confirmed < 8; confirmed++) {
+      pass(3300);
+      sent.get(confirmed).outcome().complete(STABLE);
+    }
+
+    film("g9");
+    for (int confirmed = 0; confirmed < sentTo("g9").size(); confirmed++) {
+      sentTo("g9").get(confirmed).outcome().complete(STABLE);
+    }
+    assertThat(sentTo("g9")).hasSize(100);
+  }
+
+  @Test
+  void aSlowGroupWaitsForOneThatIsHeldOnlySoLong() {
+    film("g0");
+    film("g1");
+    pass(10_000);
+    sentTo("g0").getFirst().outcome().complete(STABLE);
+    pass(Window.STALLED_MS - 10_000);
+    assertThat(sentTo("g0")).hasSizeGreaterThan(1);
+  }
+
+  @Test
+  void norForOthersSmallPublications() {
+    film("g0");
+    for (int group = 1; group < 5; group++) {
+      film("g" + group, 1000);
+    }
+    pass(3300);
+    sentTo("g0").getFirst().outcome().complete(STABLE);
+    assertThat(sentTo("g0")).hasSizeGreaterThan(1);
   }
 
   @Test
@@ -140,12 +166,16 @@ class WindowTest extends Rig {
   }
 
   private void film(String group) {
-    byte[] frame = new byte[FRAME_BYTES];
+    film(group, FRAME_BYTES);
+  }
+
+  private void film(String topic, int bytes) {
+    byte[] frame = new byte[bytes];
     Arrays.fill(frame, (byte) 'x');
     for (int i = 0; i < 100; i++) {
       broker.publish(
           "camera",
-          new Publication(group, frame, 1, false, MqttProperties.NO_PROPERTIES, ""),
+          new Publication(topic, frame, 1, false, MqttProperties.NO_PROPERTIES, ""),
           _ -> {});
     }
   }
