@@ -67,17 +67,16 @@ class GroupsIT extends AtAScriptedNode {
   /** B2774. */
   @Test
   void aComplaintOfNotBeingInAGroupEndsWhenThePersonIs() throws Exception {
-    joinMedics();
-    phone.type("for medics");
-    restartWithOnlyOps();
-    phone.headline("This page does not offer you medics");
+    phone.type("for ops");
+    killTheServer();
+    served = Served.on(served.port(), node, Duration.ZERO, Door.OPEN, List.of("medics"));
+    phone.headline("This page does not offer you ops");
     phone.say(" only");
-    phone.shows("#problem", "you are not in medics");
+    phone.shows("#problem", "you are not in ops");
 
     killTheServer();
     startTheServer(Duration.ZERO);
-    phone.press("Join");
-    phone.headline("Alone");
+    phone.headline("All 3");
     assertThat(phone.element("problem").isDisplayed()).isFalse();
   }
 
