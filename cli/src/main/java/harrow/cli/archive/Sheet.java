@@ -22,12 +22,12 @@ final class Sheet implements Timeline.Sink {
   private static final Map<String, Function<JsonNode, String>> COLUMNS = new LinkedHashMap<>();
 
   static {
-    COLUMNS.put("time", it -> it.path("time").asText());
+    COLUMNS.put("time", it -> time(it.path("time").asText()));
     for (String field : List.of("group", "event", "id", "from")) {
       COLUMNS.put(field, it -> word(it.path(field).asText()));
     }
     COLUMNS.put("proved", Sheet::proved);
-    COLUMNS.put("sent", it -> it.path("sent").asText());
+    COLUMNS.put("sent", it -> time(it.path("sent").asText()));
     for (String field : List.of("text", "data", "key")) {
       COLUMNS.put(field, it -> text(it.path(field)));
     }
@@ -37,7 +37,7 @@ final class Sheet implements Timeline.Sink {
     for (String field : List.of("members", "missing", "devices")) {
       COLUMNS.put(field, it -> word(join(it.path(field).valueStream().map(JsonNode::asText), " ")));
     }
-    COLUMNS.put("until", it -> it.path("until").asText());
+    COLUMNS.put("until", it -> time(it.path("until").asText()));
     COLUMNS.put("note", it -> word(note(it)));
     COLUMNS.put("seen", it -> word(join(it.path("seen").valueStream().map(Sheet::account), " | ")));
   }
@@ -103,6 +103,11 @@ final class Sheet implements Timeline.Sink {
             || (Character.isLetter(value.charAt(0)) && !VALUE.matcher(value).matches())
         ? value
         : "'" + value;
+  }
+
+  /** A year beyond 9999, or before 0, begins with its sign. An author's clock may say anything. */
+  private static String time(String value) {
+    return value.isEmpty() || Character.isDigit(value.charAt(0)) ? value : "'" + value;
   }
 
   private static String proved(JsonNode entry) {
