@@ -6,7 +6,7 @@ A model tester wrote a second recorder and judge, which found five bugs that `ou
 
 ## What was taken over
 
-Its ideas, written anew as ten rules: `keys_replace`, and those in `followers.py`, `consumers.py`, `tokens.py` and `expiry.py`. Each fails on a planted fault, and `planted_orders.py` also has the like edits that the promises allow.
+Its ideas, written anew as twelve new rules: `keys_replace`, and those in `followers.py`, `consumers.py`, `tokens.py` and `expiry.py`. Each fails on a planted fault, and `planted_orders.py` also has the like edits that the promises allow.
 
 | the second judge | here | why |
 | --- | --- | --- |
