@@ -73,6 +73,8 @@ By a7c5580a the slack was wide. `slow-radio-2` might fail 382 of 1,171 runs and 
 
 A clean trial is red at its first failure, so a few hundred clean runs must not make one: a true rate of 1% passes 200 runs one time in seven. Until it has 1,000, such a trial keeps its older sample, and is judged against the clean one by Fisher's test.
 
+**A wrong guess:** that a new sample could set the ceilings for a single run. `rough-dishes` had missed 119 messages at worst in 45 runs, so the ceiling of 250 came to bind, and the next change to the protocol was red with 342. But the recorded commit itself missed 283 in draw 62. A small sample's worst is no bound. So the oldest sample stays and sets the ceilings, until one of 1,000 runs replaces it. A later one adds ceilings only for kinds that it never had, and for one run in thirty of its own. That still ends the 781 messages that `nat-crawl` might miss, in the draws that the tests play first.
+
 `unanswered` had meant both an outcome that came after the run's end and one that never came. The second is now `no_outcome`, which no baseline excuses. Nor does a thin link, or a fault just before the end.
 
 **What the slack had hidden.** `slow-radio-3` failed 195 of 1,315 runs, against its baseline's 33 ([B2830](bugs/B2830-probes-fill-a-slow-radio.md)). The gate had played two draws of it, at 40 ms each. A cheap trial that is not clean now gets 3 s of draws, up to 54.

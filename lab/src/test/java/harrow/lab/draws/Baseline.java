@@ -26,8 +26,9 @@ record Baseline(List<Sample> samples) {
   static final Baseline NONE = new Baseline(new Sample("none", 5000, List.of()));
 
   /**
-   * A clean trial is red at its first failure, so one that has failed becomes clean only after so
-   * many runs. They put its rate under 0.3% with 95% confidence, by the rule of three.
+   * The oldest sample says what a single run may do, so one that has failures gives way only to so
+   * many runs. What none of them did has a rate under 0.3% with 95% confidence, by the rule of
+   * three.
    */
   static final int RUNS_THAT_CLEAR = 1000;
 
@@ -58,8 +59,8 @@ record Baseline(List<Sample> samples) {
     return new Baseline(Stream.concat(needed, Stream.of(timed)).toList());
   }
 
-  private static boolean supersedes(Sample fresh, Sample old) {
-    boolean clears = fresh.failures() == 0 && old.failures() > 0;
+  private boolean supersedes(Sample fresh, Sample old) {
+    boolean clears = old.equals(samples.getFirst()) && old.failures() > 0;
     return fresh.runs().size() >= Math.max(old.runs().size(), clears ? RUNS_THAT_CLEAR : 0)
         && new Comparison(old.runs(), fresh.runs()).nothingRose();
   }

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Tells worse code from unlucky code, by a group-sequential test of each trial against its
@@ -22,6 +23,8 @@ final class Gate {
 
   private static final double DOUBTFUL_SIGN = 0.05;
   private static final double DOUBTFUL_GAIN = 0.05;
+
+  private static final int RUNS_TO_JUDGE_ONE = 30;
 
   /** Processor time for a trial's first look, and for all its looks, by the baseline's clock. */
   private static final long FIRST_MS = 100_000;
@@ -81,7 +84,11 @@ final class Gate {
         baseline.samples().stream().map(each -> new Comparison(each.runs(), draws)).toList();
     Optional<String> harm = unsafe(trial, draws);
     for (Comparison each : all) {
-      harm = harm.or(() -> worse(each)).or(() -> unheardOf(trial, baseline.isClean(), each));
+      harm = harm.or(() -> worse(each));
+    }
+    harm = harm.or(() -> unheardOf(trial, baseline.isClean(), all.getFirst()));
+    for (Comparison later : all.subList(1, all.size())) {
+      harm = harm.or(() -> unheardOf(trial, false, whatItCanTellOfSingleRuns(later)));
     }
     Counts gain = all.getLast().strongestGain();
     Optional<String> outOfDate = mended(trial, draws).or(() -> slack(trial, gain));
@@ -97,6 +104,16 @@ final class Gate {
         new Comparison(baseline.latest().runs(), draws.subList(0, firstRuns(trial, baseline)));
     return CompletableFuture.completedFuture(
         new Ruling(trial, first.failures(), all.getLast().failures(), harm.or(() -> outOfDate)));
+  }
+
+  /**
+   * A small sample's worst is no bound: the worst of all runs is as likely any other. So it judges
+   * only kinds of fault that it never had, and only in far fewer runs than it has.
+   */
+  private static Comparison whatItCanTellOfSingleRuns(Comparison later) {
+    String[] seen = Comparison.kindsIn(later.before()).toArray(String[]::new);
+    Stream<Draw> first = later.after().stream().limit(later.before().size() / RUNS_TO_JUDGE_ONE);
+    return new Comparison(later.before(), first.map(draw -> draw.ignoring(seen)).toList());
   }
 
   private static boolean looksWorse(Comparison all) {

@@ -99,6 +99,17 @@ class GateTest {
   }
 
   @Test
+  void aSmallLaterSampleCapsOnlyAKindOfFaultThatItNeverHad() {
+    Baseline old = new Baseline(sample(60, run -> run % 6 == 0 ? late(9) : PASSED));
+    IntFunction<Draw> once = run -> run == 1 ? late(8) : PASSED;
+
+    assertThat(judge(old, once).harm()).isEmpty();
+    assertThat(judge(old.tightenedBy(sample(60, _ -> PASSED)), once).harm()).isPresent();
+    assertThat(judge(old.tightenedBy(sample(60, run -> run == 9 ? late(1) : PASSED)), once).harm())
+        .isEmpty();
+  }
+
+  @Test
   void recordingAWorseVersionExcusesNothing() {
     Sample worse = sample(100, failing(0.8));
 
