@@ -65,6 +65,7 @@ Their authors, and the testers and reviewers that they mention, were all languag
 - [Naming the devices that trouble a group without being listed](unlisted-devices.md)
 - [Asking before trusting](asking-before-trusting.md)
 - [Waiting for a stalled peer](waiting-for-a-stalled-peer.md)
+- [One deadline for silent peers](one-deadline-for-silent-peers.md)
 - [A site that restarts](a-site-restarts.md)
 - [One attempt, or one node's word, is no proof](silence-and-one-word.md)
 - [One key for a name, revoked for ever](one-key-for-a-name.md)
@@ -299,7 +300,7 @@ The reports of the large runs are in [results/](results).
 - [B2335](bugs/B2335-long-news-stalls-a-thin-site.md): a deputy's end took 25 s to shut a device out of a thin site (mended in part)
 - [B2340](bugs/B2340-later-deputys-end-disarms-an-earlier.md): the end of a later deputy disarmed an earlier one
 - [B2342](bugs/B2342-false-root-lists-anybody.md): a false root can list members that are not there
-- [B2343](bugs/B2343-root-never-calls-the-roll.md): a listed root can keep a departed member's key in use
+- [B2343](bugs/B2343-root-never-calls-the-roll.md): a listed root can keep a departed member's key in use (narrowed)
 - [B2344](bugs/B2344-restored-coordinators-slow-clock-loses-after-a-move.md): after a move, a restored coordinator with a slow clock loses to its own earlier instruction
 - [B2345](bugs/B2345-revoked-earlier-credential-strands-a-message.md): a message is stranded if its only holder loses the group, and its earlier credential is revoked first
 - [B2402](bugs/B2402-stalled-peer-lets-a-revoked-device-in.md): a peer that stalls for a moment lets a revoked device in (narrowed)
@@ -315,7 +316,6 @@ The reports of the large runs are in [results/](results).
 - [B2552](bugs/B2552-rejoin-takes-a-revoked-device-in.md): a node that left and joined again let a revoked device in
 - [B2553](bugs/B2553-urgent-is-refused-for-another-groups-flood.md): urgent sends were refused for another group's normal flood
 - [B2560](bugs/B2560-leave-is-unconfirmed-long-after-a-fade.md): long after a harmless fade, a leave took 5 s and was not confirmed
-- [B2561](bugs/B2561-four-in-a-line-heal-late.md): four devices that heal in a line take more than 10 s
 - [B2562](bugs/B2562-caught-up-beside-a-damaged-store.md): beside a damaged store, a member was told that it had caught up while it lacked values
 
 ### Ended by receipts, the register or the store
@@ -1062,14 +1062,15 @@ Their pages were written while they were open.
 - [B2684](bugs/B2684-a-cut-site-stops-a-busy-group.md): a site that was cut off stopped a busy group until the verdict
 - [B2685](bugs/B2685-a-starved-root-makes-a-crash-late.md): a starved root took two views over one crash, and missed the deadline
 - [B2686](bugs/B2686-a-search-gives-up-on-a-starved-member.md): a search gave up on a starved member before its next cycle
+- [B2561](bugs/B2561-four-in-a-line-heal-late.md): four devices that heal in a line take more than 10 s
 - [B2710](bugs/B2710-vetting-makes-a-narrow-heal-late.md): the longer wait for a stalled peer made a heal through one pair late
-- [B2711](bugs/B2711-past-visitor-ends-the-wait.md): one past visitor switches off the wait for a stalled peer (open, in B140)
-- [B2712](bugs/B2712-restarted-node-forgets-to-wait.md): a restarted node does not wait for a stalled peer (open, in B140)
+- [B2711](bugs/B2711-past-visitor-ends-the-wait.md): one past visitor switches off the wait for a stalled peer
+- [B2712](bugs/B2712-restarted-node-forgets-to-wait.md): a restarted node does not wait for a stalled peer
 - [B2713](bugs/B2713-a-far-group-holds-up-local-ones.md): a starved node that starts holds up its local groups for a far one
 - [B2714](bugs/B2714-subscription-waits-two-minutes.md): a new MQTT subscription waited two minutes after two heals
 - [B2715](bugs/B2715-a-watch-awaits-a-later-members-hung-disk.md): a watch waited for the hung disk of a member that came after it
-- [B2716](bugs/B2716-a-polite-restart-waits-for-a-peer-that-is-off.md): a polite restart waits 5 s for a peer that is off (open)
-- [B2717](bugs/B2717-the-first-to-restart-waits-for-the-rest.md): the first device of a site to restart waits for the rest (open)
+- [B2716](bugs/B2716-a-polite-restart-waits-for-a-peer-that-is-off.md): a polite restart waits 5 s for a peer that is off
+- [B2717](bugs/B2717-the-first-to-restart-waits-for-the-rest.md): the first device of a site to restart waits for the rest (narrowed)
 - [B2718](bugs/B2718-formula-under-another-separator.md): a record's text could run in a spreadsheet that expects another separator
 - [B2719](bugs/B2719-kept-device-loses-a-carried-grant.md): a kept device lost a group that its deputy had granted
 - [B2830](bugs/B2830-probes-fill-a-slow-radio.md): probes of a silent peer filled a slow radio

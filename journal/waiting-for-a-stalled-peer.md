@@ -1,5 +1,7 @@
 # Waiting for a stalled peer
 
+[One deadline](one-deadline-for-silent-peers.md) has since replaced these rules.
+
 **The problem.** A stalled peer is as silent as one that is off, so only a wait tells them apart ([B2402](bugs/B2402-stalled-peer-lets-a-revoked-device-in.md)). To wait 5 s at every new edge made merges miss their 10 s, and so only a node that was nearly alone did.
 Three that had been away together counted each other as witnesses, though none had heard more than the rest.
 

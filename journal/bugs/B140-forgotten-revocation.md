@@ -19,6 +19,8 @@ A node that never heard, on the other side of a split, is in the same place. Wha
 
 A node with company once did not ask about a far device if a far given peer had spoken. [That exception is gone](../asking-before-trusting.md): see `AskBeforeTrustTest.soDoTwoSidesThatEachSpanSites`.
 
+A peer that is only stalled now has [one deadline](../one-deadline-for-silent-peers.md), whoever the device is.
+
 The wait first held up the whole group, which is [B171](B171-a-waiting-node-holds-its-group.md).
 
 **Test.** `RevocationIT.itOutlastsAnEmptiedStateDirectory`, `StateDirectoryTest`, and `ForgottenRevocationTest`, whose `itSharesNoKeyWithIt` is the first world, and is expected to fail. On real processes, the promise check's episode with the 3 s cut now holds.

@@ -5,6 +5,7 @@
 **Cause.** The [long wait](../waiting-for-a-stalled-peer.md) is for a device that is the only one of the lost to be back. `Vetter` counted as back any answering node that a view had ever ceased to list, though it had left and never lost touch.
 
 **A fix was undone.** In `3baf4d9a` a node did not count if its stream was older than its parting, or than 10 s. That closed the hole on real processes. But an ordinary heal just after a leave then took the long wait too, and `ConfirmedLeaveTest.beingListedInALaterViewProvesNothing` never reached its case.
-A longer wait has made heals late three times now, so the bug stays open, as a part of B140.
 
-**Test.** `AskBeforeTrustTest.andByThreeBesideAPastVisitor`, which is expected to fail.
+**Fix.** The node no longer asks who else is back: every silent peer gets [one deadline](../one-deadline-for-silent-peers.md). On real processes the revoked device read nothing.
+
+**Test.** `AskBeforeTrustTest.andByThreeBesideAPastVisitor`.

@@ -4,6 +4,8 @@
 
 **Cause.** `Partings` knows only this run, the members of earlier runs count for 7 s after a start, and nobody seeks a device that left.
 
-**Left open, as part of [B140](B140-forgotten-revocation.md).** We let a node that is nearly alone wait for the members of earlier runs, however long ago it started. That closed the hole, but `PowerCutTest.theyAlsoMeetWhenTheirRoutersReturnLater` failed, so it was taken out. R7 and B140 now name the case.
+**A first fix was undone.** A node that was nearly alone waited for the members of earlier runs, and `PowerCutTest.theyAlsoMeetWhenTheirRoutersReturnLater` was late.
 
-**Test.** `AskBeforeTrustTest.andByOneThatRestartedLongBefore`, which is expected to fail.
+**Fix.** The node no longer asks whether it has met the device: every silent peer gets [one deadline](../one-deadline-for-silent-peers.md), which counts from the first handshake. On real processes the revoked device read nothing.
+
+**Test.** `AskBeforeTrustTest.andByOneThatRestartedLongBefore`.

@@ -1,6 +1,6 @@
 # B2713. A starved node that starts holds up its local groups for a far one
 
-**Open.** [Joining first](../joining-first.md) caused it.
+[Joining first](../joining-first.md) caused it.
 
 **Found by** the model tester of speed. A gateway with a twentieth of a core restarted into eight local groups, each with 100 messages a second, and an idle one 500 ms away.
 The local groups' sends waited 3.6 to 6.2 s in six restarts of six. Without the far group, or before that change, they waited 0.2 to 0.4 s, and once 1.8.
@@ -9,6 +9,9 @@ The local groups' sends waited 3.6 to 6.2 s in six restarts of six. Without the 
 
 **What failed.** We tried holding nothing while the node has leisure, and the wait was the same to the millisecond. A node with leisure does not count as starved anyway, and one that waits for its processor has none.
 
-**Why it is open.** A mend must tell the two waits apart for each group, as by the round trip to its parent. But the crowded site's groups may reach other sites too, and only runs of that site can show that its heals stay in time. We made none.
+**Fix.** A group waits only for those whose round trip is at most 180 ms longer than its own, which is a badly starved node's cycle. Beyond that a hop waits more for the network than for the processor. The crowded site's groups are 45 to 115 ms wide, so they wait for each other as before. That site was not run again.
+The first form went by the tree's span, and changed nothing: a joiner's parent has yet to measure the new edge. So the joiner's own round trip to its parent counts too.
 
-**Test.** `ColdGatewayTest`, which is expected to fail. Its first local delivery takes 1.7 s with a far group, 0.2 s without, and 0.1 s with the hold switched off.
+**Cost.** A crowded site that also has a far group gives that group less of its processor.
+
+**Test.** `ColdGatewayTest`. Its first local delivery took 1.7 s with a far group.

@@ -2,6 +2,10 @@
 
 **Found by** a model tester of [joining first](../joining-first.md), on real processes. Seven of a site's eight devices started 0.9 s apart, 630 ms from three other sites. The first had its key after 10.0 to 10.9 s, where it had taken 8.1 to 8.4. Counted from the last start, the heal took 5.2 to 6.5 s.
 
-**Cause,** by reading. A merge now waits 5 s, and not 2.5, while newcomers keep coming (`Coordinator.awaitsArrivals`), whatever the round trip.
+**Cause.** A merge now waits 5 s, and not 2.5, while newcomers keep coming (`Coordinator.awaitsArrivals`), whatever the round trip.
 
-**It is open.** We tried limiting that wait to what twelve round trips leave of a heal's 10 s. In the simulator the first had its key after 5.6 to 5.8 s, with that limit and without, so no test showed the fault or the cure. The change was not kept, and not tried on real processes.
+**Fix.** That wait is limited to what twelve round trips leave of a heal's 10 s, and is 2.5 s at least. The cost is a second view for those who start last, from round trips of about 420 ms.
+
+**Test.** `FarRestartTest.noneOfASiteThatStartsOneByOneWaitsTooLongForTheRest`. An earlier simulation had shown no fault. This one gives each device the first of every site as its peers, as the tester did. The first to start waited up to 14.2 s, and still 10.2 to 10.7 s with [the new deadline](../one-deadline-for-silent-peers.md) alone.
+
+**What is left.** On the JVM, on three busy cores, the tester's script still gave 10.5 and 12.0 s, against 10.7 and 12.2 s before. It starts each device only when the last one answers, so they were further apart there.

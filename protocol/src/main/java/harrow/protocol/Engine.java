@@ -16,7 +16,6 @@ import harrow.protocol.api.Protocol;
 import harrow.protocol.api.Result;
 import harrow.protocol.api.Send;
 import harrow.protocol.api.Status;
-import harrow.protocol.api.Whereabouts;
 import harrow.protocol.bulk.BulkLinks;
 import harrow.protocol.congestion.UplinkRate;
 import harrow.protocol.directory.Directory;
@@ -35,7 +34,6 @@ import harrow.protocol.station.Contact;
 import harrow.protocol.station.Promised;
 import harrow.protocol.station.Station;
 import java.util.List;
-import java.util.stream.Collectors;
 
 /**
  * A node's protocol. It puts the parts together and takes requests. {@link PollCycle} polls the
@@ -254,7 +252,7 @@ public final class Engine implements Protocol {
                 directory::given,
                 persistence::remembered,
                 device -> groups.all().stream().anyMatch(group -> group.lists(device)),
-                memory.members().stream().map(Whereabouts::name).collect(Collectors.toSet()),
+                persistence::nameAt,
                 directory::knock));
     widening = dispatcher.add(new Widening(station, links));
     dispatcher.add(new Discovery(station, links, directory));

@@ -18,6 +18,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -118,6 +119,7 @@ final class Groups {
     spent |= station.exchanges.refill(starved);
     station.registrations.refill(starved);
     station.joinsFirst = firstViews.areUnderWay(station.nowUs(), groups) && starved;
+    station.deliverLater = station.joinsFirst ? FirstViews.heldUpAmong(groups) : Set.of();
     favoursKeys = spent && station.isChangingViews && !favoursKeys;
     if (favoursKeys) {
       return;

@@ -69,7 +69,11 @@ final class Persistence {
 
   /** Who was last met at an address that is only remembered, and is no seed. */
   @Nullable String rememberedAt(Address address) {
-    return seeds.contains(address) ? null : memory.names().get(address);
+    return seeds.contains(address) ? null : nameAt(address);
+  }
+
+  @Nullable String nameAt(Address address) {
+    return memory.names().get(address);
   }
 
   /** These are saved at once, since a node may be killed just after it has met a member. */

@@ -158,7 +158,8 @@ final class OutsideLinks {
         .forEach((from, its) -> {
           if (!its.lane.equals(lanes.get(from))) {
             held.remove(from);
-          } else if (vetting == null || vetting.clears(from, its.sinceUs, false)) {
+          } else if (vetting == null
+              || vetting.clears(from, its.sinceUs, new Vetting.Merge(0, from.minRttUs()))) {
             held.remove(from);
             its.pieces.forEach(piece -> listener.onPiece(group, its.lane.neighbour.id(), piece));
           }

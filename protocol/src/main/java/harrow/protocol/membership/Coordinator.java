@@ -47,6 +47,9 @@ final class Coordinator {
   /** That wait goes on for as long again while they keep coming, no further apart than this. */
   private static final long ARRIVAL_GAP_US = 3 * Promised.FADE_US;
 
+  /** What a join takes besides: the handshake, the tree, the vetting and the roll call. */
+  private static final int JOIN_ROUND_TRIPS = 12;
+
   /** Whoever turns up this soon after a split was on our side all along, and is overdue. */
   private static final long AFTER_SPLIT_US = 4 * SECOND;
 
@@ -180,7 +183,12 @@ final class Coordinator {
 
   private boolean hasLooked() {
     long sinceUs = Math.clamp(station.briefedUs, joinedUs, joinedUs + LONGEST_ALONE_US - ALONE_US);
-    return !knowsPeers || agenda.due(sinceUs + ALONE_US);
+    // A child that does not count yet is being vetted (R7), and a call would stop its side so long.
+    return !knowsPeers
+        || agenda.due(
+            tree.children().isEmpty()
+                ? sinceUs + ALONE_US
+                : joinedUs + Promised.HEAL_US - ALONE_US);
   }
 
   private @Nullable Cause nextView(View view, Report summary, Scout scout) {
@@ -307,7 +315,15 @@ final class Coordinator {
             Math.clamp(
                 grewUs + ARRIVAL_GAP_US,
                 neededSinceUs + LONGEST_ARRIVAL_US,
-                neededSinceUs + 2 * LONGEST_ARRIVAL_US));
+                neededSinceUs + longestGatheringUs()));
+  }
+
+  /** The first to arrive has its deadline too, and on long paths little of it is left. */
+  private long longestGatheringUs() {
+    return Math.clamp(
+        Promised.HEAL_US - JOIN_ROUND_TRIPS * tree.spanUs(),
+        LONGEST_ARRIVAL_US,
+        2 * LONGEST_ARRIVAL_US);
   }
 
   /** Fragments go on talking while they gather, so waiting for more of them costs little. */

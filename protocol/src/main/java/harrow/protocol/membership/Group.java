@@ -343,6 +343,11 @@ public final class Group {
     return views.open() instanceof View open && open.isSettled();
   }
 
+  /** The longest round trip known in its tree, queues aside. */
+  public long reachUs() {
+    return seat.reachUs();
+  }
+
   private boolean pollAll() {
     if (departure == null) {
       seat.steer();

@@ -68,6 +68,7 @@ final class Seat implements Surroundings {
   private final Probation probation;
   private final Quarantine quarantine;
   private final Losses losses;
+  private final Appeal appeal;
   private final Attendance attendance;
   private final Latecomers latecomers;
   private final PastMembers past;
@@ -96,7 +97,7 @@ final class Seat implements Surroundings {
     this.wantsSignatures = wantsSignatures;
     incarnation = new Incarnation(station.runKey.id(), station.nextJoin());
     tree = new Tree(station, group, Rank.of(group, station.contact()));
-    quarantine = new Quarantine(station, tree, vetting, this::misses);
+    quarantine = new Quarantine(station, tree, vetting, this::missedWith);
     probation = new Probation(station, views, quarantine::leavesOut);
     Offers offers = new Offers(station, links, tree, probation::keepsWaiting, views::hasLeaverOn);
     overlay = new Overlay(station, links, group, tree, offers);
@@ -113,6 +114,7 @@ final class Seat implements Surroundings {
     unlisted = new Unlisted(station, group, tree, views, farewells);
     twins = new Twins(station, group, tree, offers);
     losses = new Losses(group, overlay, views, rekey, traffic, reporter, alarms);
+    appeal = new Appeal(station.agenda, links, group, tree, views);
     attendance = new Attendance(overlay, views, rekey, coordinator, alarms);
     credentials = new ViewCredentials(station, links, tree, registrar.exchange);
     register = new RegisterExchange(station, registrar, group, tree, quarantine::admits);
@@ -124,8 +126,8 @@ final class Seat implements Surroundings {
     receiver = new TreeReceiver(group, overlay, views, rekey, traffic, twins, losses, latecomers);
   }
 
-  private boolean misses(String device) {
-    return overlay.scout.seeks(device);
+  private int missedWith(String device) {
+    return overlay.scout.seeks(device) ? overlay.scout.missing().size() : 0;
   }
 
   /** A node may learn its address, its site or its uplink after it has joined. */
@@ -206,6 +208,7 @@ final class Seat implements Surroundings {
     register.onReset(link);
     probation.onReset(link, tree.isParent(link));
     traffic.onReset(link);
+    appeal.onReset(link);
     losses.onReset(link);
   }
 
@@ -293,6 +296,11 @@ final class Seat implements Surroundings {
 
   long spanUs() {
     return tree.spanUs();
+  }
+
+  /** A new parent has yet to count its edge to this member in the span. */
+  long reachUs() {
+    return Math.max(spanUs(), tree.parentLink() instanceof Link parent ? parent.minRttUs() : 0);
   }
 
   @Override
@@ -383,6 +391,7 @@ final class Seat implements Surroundings {
     if (views.open() instanceof View open) {
       overlay.greeter.poll(open.roster());
       overlay.rivals.poll(open.roster());
+      appeal.poll(open);
     }
     if (tree.isRoot() && !rekey.isUnderWay()) {
       Report summary = reporter.summary();

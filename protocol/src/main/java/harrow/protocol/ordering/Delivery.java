@@ -56,7 +56,10 @@ final class Delivery {
         station.agenda.soon();
         return false;
       }
-      if (station.joinsFirst && patientUntilUs != Agenda.LONG_AGO && putOffTheRest()) {
+      if (station.joinsFirst
+          && station.deliverLater.contains(group)
+          && patientUntilUs != Agenda.LONG_AGO
+          && putOffTheRest()) {
         station.agenda.wakeAt(station.nowUs() + Level.STARVED.cycleUs());
         return false;
       }

@@ -86,7 +86,7 @@ public final class SendHold {
   }
 
   /** Asked only for a send that is waiting. If the answer is no, the proof is sought. */
-  boolean admitsSend() {
+  public boolean admitsSend() {
     noteAbsence();
     wantsMarker = owesMarker;
     return !owesMarker && markers.isEmpty();

@@ -6,6 +6,7 @@ import harrow.protocol.frame.Frame;
 import harrow.protocol.frame.RollCallFrame;
 import harrow.protocol.frame.RollCallFrame.Answer;
 import harrow.protocol.frame.RollCallFrame.Call;
+import harrow.protocol.frame.RollCallFrame.Cause;
 import harrow.protocol.frame.RollCallFrame.Decline;
 import harrow.protocol.frame.RollCallFrame.Party;
 import harrow.protocol.frame.TreeFrame.Report;
@@ -22,7 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
-import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,12 +35,16 @@ public final class Quarantine {
   /** Answers come to the node and not to the group, which therefore looks this often. */
   private static final long LOOK_US = Promised.FADE_US / 20;
 
+  /** Vetting is over by then on a local network, unless a peer is silent. */
+  private static final long LONGEST_HOLD_US = Promised.SPLIT_US / 4;
+
   private static final class Wait {
     final long sinceUs;
 
     /** Its latest call or answer. A member is in one attempt at a time (V2). */
     @Nullable RollCallFrame held;
 
+    long heldUs;
     long weight;
 
     Wait(long sinceUs) {
@@ -56,17 +61,18 @@ public final class Quarantine {
   private final Agenda agenda;
   private final Tree tree;
   private final Vetting vetting;
-  private final Predicate<String> isLost;
+  private final ToIntFunction<String> missedWith;
   private final Map<Link, Wait> waits = new LinkedHashMap<>();
   private final Map<Link, Long> admittedUs = new HashMap<>();
   private Roster roster = Roster.EMPTY;
 
-  public Quarantine(Station station, Tree tree, Vetting vetting, Predicate<String> isLost) {
+  /** The function says how many the group misses if that device is among them, and else 0. */
+  public Quarantine(Station station, Tree tree, Vetting vetting, ToIntFunction<String> missedWith) {
     this.station = station;
     agenda = station.agenda;
     this.tree = tree;
     this.vetting = vetting;
-    this.isLost = isLost;
+    this.missedWith = missedWith;
   }
 
   /** The roster is empty when the member leaves. */
@@ -83,7 +89,9 @@ public final class Quarantine {
       return true;
     }
     Wait wait = waits.getOrDefault(device, new Wait(agenda.nowUs()));
-    if (vetting.clears(device, wait.sinceUs, isLost.test(device.name()))) {
+    int pairs = Math.max(1, roster.size()) * missedWith.applyAsInt(device.name());
+    var merge = new Vetting.Merge(pairs, Math.max(device.minRttUs(), tree.spanUs()));
+    if (vetting.clears(device, wait.sinceUs, merge)) {
       admittedUs.put(device, agenda.nowUs());
       return true;
     }
@@ -137,6 +145,7 @@ public final class Quarantine {
       wait.weight = weight;
     }
     wait.held = step;
+    wait.heldUs = agenda.nowUs();
     return true;
   }
 
@@ -173,8 +182,20 @@ public final class Quarantine {
         } else {
           decline(device, held);
         }
+      } else if (waits.get(device) instanceof Wait wait
+          && wait.held instanceof Call call
+          && holdsUpOthers(call, wait)) {
+        wait.drop();
+        decline(device, call);
       }
     }
+  }
+
+  /** A joiner loses nothing by the next call, and this one's members have no key until it ends. */
+  private boolean holdsUpOthers(Call call, Wait wait) {
+    return roster.size() == 0
+        && (call.cause() == Cause.LEAVE || call.cause() == Cause.LOSS)
+        && agenda.due(wait.heldUs + LONGEST_HOLD_US);
   }
 
   private boolean isNeighbour(Link device) {

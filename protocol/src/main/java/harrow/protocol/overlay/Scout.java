@@ -186,7 +186,7 @@ public final class Scout {
 
   public void onAnswer(Link link) {
     Member member = missing.get(link.name());
-    if (member == null || absent.contains(link.name()) || tree.place().root() < root) {
+    if (member == null || absent.contains(link.name())) {
       return;
     }
     // Links are shared, so this may be the answer to another group's probe.
@@ -194,7 +194,9 @@ public final class Scout {
     if (ours) {
       canvass.rest();
     }
+    // A merge that is on its way may wait long for vetting (R7), and should bring this one too.
     if (member.rank() < root
+        && tree.place().root() >= root
         && !reranked.contains(member)
         && link.run() == member.origin().run()
         && (ours || tree.isRoot())) {

@@ -20,11 +20,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks the peers that a node has lost touch with for their revocations, before it takes a device
@@ -47,15 +48,6 @@ public final class Vetter implements Service, Vetting {
   /** How many of them a narrow uplink has room for in all, while it carries a merge. */
   private static final int MOST_FAR_IF_NARROW = 2 * MOST_FAR_REMEMBERED;
 
-  /**
-   * A node that is in touch with so many others does not wait long for a silent peer. A merge of
-   * larger sides crosses several new edges in turn, and their waits would not fit in a heal.
-   */
-  private static final int WITNESSES = 2;
-
-  /** The wait at a start (R6), and that for a stalled peer. The rest of a heal is for the key. */
-  private static final long RESTART_US = 2 * LAG_US + FRESH_US;
-
   private final Station station;
   private final Links links;
   private final RevocationExchange exchange;
@@ -63,9 +55,7 @@ public final class Vetter implements Service, Vetting {
   private final Supplier<List<Address>> remembered;
   private final Predicate<String> sharesView;
   private final Questions questions;
-  private final Partings partings = new Partings();
-  private final Set<String> formerMembers;
-  private final long startedUs;
+  private final Function<Address, @Nullable String> nameAt;
 
   /** When each stream began with a digest. It brings any news for as long as it lasts (R1). */
   private final Map<Link, Long> subscribedUs = new HashMap<>();
@@ -84,6 +74,9 @@ public final class Vetter implements Service, Vetting {
   /** When each device was last in a view with this node. */
   private final Map<Link, Long> listedUs = new HashMap<>();
 
+  /** When a view lost each of those that views have lately lost, by name. */
+  private final Map<String, Long> partedUs = new HashMap<>();
+
   /** Those that have yet to be counted, oldest first, and when the latest left. */
   private final ArrayDeque<Round> rounds = new ArrayDeque<>();
 
@@ -93,12 +86,13 @@ public final class Vetter implements Service, Vetting {
   /** The node has what every peer knew that could be reached at that time. */
   private long informedUs = LONG_AGO;
 
+  private Meeting meeting = new Meeting();
   private long polledUs;
   private long wokeUs = LONG_AGO;
 
   /**
    * @param sharesView whether an open view lists that device, whose news then comes by the tree
-   * @param formerMembers the devices that the views of earlier runs listed
+   * @param nameAt who was last met at an address, if anybody
    * @param knock asks the nodes of the local networks to dial this one (D9)
    */
   public Vetter(
@@ -108,9 +102,9 @@ public final class Vetter implements Service, Vetting {
       Supplier<List<Address>> given,
       Supplier<List<Address>> remembered,
       Predicate<String> sharesView,
-      Set<String> formerMembers,
+      Function<Address, @Nullable String> nameAt,
       Runnable knock) {
-    this.formerMembers = formerMembers;
+    this.nameAt = nameAt;
     this.sharesView = sharesView;
     this.station = station;
     this.links = links;
@@ -118,14 +112,14 @@ public final class Vetter implements Service, Vetting {
     this.given = given;
     this.remembered = remembered;
     questions = new Questions(station, links, given, knock);
-    startedUs = station.nowUs();
-    polledUs = startedUs;
+    polledUs = station.nowUs();
   }
 
   @Override
   public void poll() {
     noticeWaking();
     clearedUs.values().removeIf(atUs -> station.nowUs() - atUs >= Promised.HEAL_US);
+    partedUs.values().removeIf(atUs -> station.nowUs() - atUs >= Promised.HEAL_US);
     askedUs.values().removeIf(this::isStale);
     delayedUs.values().removeIf(this::isStale);
     probedUs.keySet().retainAll(delayedUs.keySet());
@@ -155,7 +149,11 @@ public final class Vetter implements Service, Vetting {
   private void noticeWaking() {
     // The clock of a machine that sleeps stands still, and only its peers' clocks show that.
     long nowUs = station.nowUs() + station.agenda.slipUs();
-    wokeUs = nowUs - polledUs > FRESH_US ? station.nowUs() : wokeUs;
+    if (nowUs - polledUs > FRESH_US) {
+      wokeUs = station.nowUs();
+      meeting = new Meeting();
+      partedUs.clear();
+    }
     polledUs = nowUs;
   }
 
@@ -223,9 +221,16 @@ public final class Vetter implements Service, Vetting {
 
   @Override
   public void onViewEnded(Roster former, Roster next, Predicate<Link> wasListed) {
-    partings.onMembers(former, next, station.nowUs());
+    if (former.size() > 0
+        && next.members().stream()
+            .anyMatch(member -> former.indexOf(member.name()) < 0 && member.belongs())) {
+      meeting.onMerged(station.nowUs());
+    }
     listedUs.keySet().removeIf(link -> !link.isLively());
     if (!hasSlept()) {
+      former.members().stream()
+          .filter(member -> next.size() > 0 && next.indexOf(member.name()) < 0)
+          .forEach(member -> partedUs.put(member.name(), station.nowUs()));
       links.all().stream()
           .filter(link -> link.isLively() && wasListed.test(link))
           .forEach(link -> listedUs.put(link, station.nowUs()));
@@ -241,7 +246,8 @@ public final class Vetter implements Service, Vetting {
   }
 
   @Override
-  public boolean clears(Link device, long sinceUs, boolean wasLost) {
+  public boolean clears(Link device, long sinceUs, Merge merge) {
+    boolean wasLost = merge.pairs() > 0;
     boolean slept = hasSlept();
     if (!slept && hasStayed(device)) {
       return true;
@@ -269,26 +275,26 @@ public final class Vetter implements Service, Vetting {
             sinceUs);
     long countsFromUs =
         Math.min(Math.max(arrivalOf(device, wasLost), awakeUs), sinceUs + FRESH_US) + LAG_US;
-    boolean wasAway =
-        slept || wasLost || wasLostByRestart(device) || partings.includes(device.name());
-    BooleanSupplier mayBeStalled = () -> wasAway && mayBeStalled(unheard, device, sinceUs, slept);
-    // Once a sleeper is informed, its views vouch for their members again.
-    if (!isAnswerComing(device, sinceUs) && !(slept && mayBeStalled.getAsBoolean())) {
+    long arrivedUs = Math.min(Math.max(device.inTouchSinceUs(), awakeUs), sinceUs + LAG_US);
+    long endUs =
+        unheard.stream().anyMatch(peer -> mayBeStalled(peer, device, arrivedUs, slept))
+            ? meeting.endUs(arrivedUs, merge)
+            : LONG_AGO;
+    // However peers take turns at answering, they keep the device waiting no longer than this.
+    long latestUs = Math.max(sinceUs + FRESH_US, endUs + Briefing.DIGEST_US);
+    if (station.agenda.due(endUs) && (station.nowUs() >= latestUs || !isAnswerComing(device))) {
       for (Round round : rounds) {
         informedUs = round.isOverdue(station.agenda) ? round.askedUs : informedUs;
       }
       rounds.removeIf(round -> round.askedUs <= informedUs);
-      if (informedUs >= countsFromUs && !isStale(informedUs) && !mayBeStalled.getAsBoolean()) {
+      if (informedUs >= countsFromUs && !isStale(informedUs)) {
         clearedUs.put(device, station.nowUs());
         return true;
       }
     }
-    long nextUs = roundUs + LAG_US;
+    long lastCallUs = endUs - SHARED_US - 2 * merge.roundTripUs();
     if (!awaitsReplies
-        && station.agenda.due(
-            roundUs < countsFromUs
-                ? Math.clamp(countsFromUs, roundUs + SHARED_US, nextUs)
-                : nextUs)) {
+        && station.agenda.due(Math.min(roundAt(countsFromUs), roundAt(lastCallUs)))) {
       beginRound(unheard);
     }
     // A far peer that has answered makes room for the next, which need not wait for another round.
@@ -305,6 +311,12 @@ public final class Vetter implements Service, Vetting {
         .filter(round -> round.takeRepeat(station.agenda))
         .ifPresent(_ -> questions.repeat(unheard, delayedUs.keySet()));
     return false;
+  }
+
+  /** When the next round is due, if one should leave at that time or soon after. */
+  private long roundAt(long wantedUs) {
+    long nextUs = roundUs + LAG_US;
+    return roundUs < wantedUs ? Math.clamp(wantedUs, roundUs + SHARED_US, nextUs) : nextUs;
   }
 
   /** The peers that are worth asking. */
@@ -398,50 +410,25 @@ public final class Vetter implements Service, Vetting {
         && station.nowUs() - link.inTouchSinceUs() < (isTrusted ? FRESH_US : Briefing.DIGEST_US);
   }
 
-  /** However peers take turns, they keep the device waiting for half of a heal at most. */
-  private boolean isAnswerComing(Link device, long sinceUs) {
-    return !isStale(sinceUs)
-        && (delayedUs.keySet().stream().anyMatch(this::isStillDialled)
-            || links.all().stream()
-                .filter(link -> askedUs.containsKey(link) || exchange.awaits(link))
-                .anyMatch(link -> link != device && isAnswering(link)));
-  }
-
-  private boolean wasLostByRestart(Link device) {
-    return formerMembers.contains(device.name()) && station.nowUs() - startedUs < RESTART_US;
+  private boolean isAnswerComing(Link device) {
+    return delayedUs.keySet().stream().anyMatch(this::isStillDialled)
+        || links.all().stream()
+            .filter(link -> askedUs.containsKey(link) || exchange.awaits(link))
+            .anyMatch(link -> link != device && isAnswering(link));
   }
 
   /**
-   * A stalled peer is as silent as one that is off. It gets as long as one whose answer is on its
-   * way if there are few others to go by, or if the device is the only one of the lost to be back,
-   * as a revoked one would be. The waits of one heal must not add up, though.
+   * Whether whoever was at that address is silent. It may only have moved, or be the device itself.
+   * A device that turns up just as a view loses that peer is due in the split's key, which cannot
+   * wait, and until then the peer's news came by the tree.
    */
-  private boolean mayBeStalled(List<Address> unheard, Link device, long sinceUs, boolean slept) {
-    List<String> silent =
-        unheard.stream()
-            .filter(this::isStillDialled)
-            .map(peer -> links.at(peer) instanceof Link its ? its.name() : partings.nameAt(peer))
-            .filter(peer -> !peer.equals(device.name()))
-            .toList();
-    if (silent.isEmpty()) {
-      return false;
-    }
-    Predicate<Link> isInView = link -> !slept && sharesView.test(link.name());
-    List<Link> witnesses =
-        links.all().stream()
-            .filter(link -> link != device && !link.isRevoked())
-            .filter(isInView.or(link -> isCurrent(link, wokeUs) || hasAgreed(link, wokeUs)))
-            .toList();
-    boolean isBackAlone =
-        witnesses.stream().filter(isInView.negate()).noneMatch(it -> slept || isBack(it))
-            && !partings.wasHealing(sinceUs)
-            && !partings.wentWithMany(device.name())
-            && !silent.stream().allMatch(it -> partings.outlasted(device.name(), it));
-    return (witnesses.size() < WITNESSES || isBackAlone) && !station.agenda.due(sinceUs + FRESH_US);
-  }
-
-  private boolean isBack(Link link) {
-    return partings.includes(link.name()) || hasJustReturned(link) || wasLostByRestart(link);
+  private boolean mayBeStalled(Address peer, Link device, long arrivedUs, boolean slept) {
+    String name = links.at(peer) instanceof Link link ? link.name() : nameAt.apply(peer);
+    return isStillDialled(peer)
+        && (name == null
+            || !(name.equals(device.name())
+                || (!slept && sharesView.test(name))
+                || partedUs.getOrDefault(name, LONG_AGO) + LAG_US >= arrivedUs));
   }
 
   private boolean isStillDialled(Address peer) {

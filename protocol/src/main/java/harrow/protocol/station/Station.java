@@ -10,6 +10,7 @@ import harrow.protocol.api.Effects;
 import harrow.protocol.api.LocalNetwork;
 import harrow.protocol.session.TokenBucket;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What all parts of one node share: who it is, what time it is, and its ways to the world. */
@@ -73,6 +74,9 @@ public final class Station {
 
   /** Whether it is starved, has just started, and has yet to get into some of its groups (L20). */
   public boolean joinsFirst;
+
+  /** The groups whose deliveries wait for that. */
+  public Set<String> deliverLater = Set.of();
 
   /** While some member may still be fetching the end of a view. */
   public final KeyPause flushPause = new KeyPause(Promised.SPLIT_US);

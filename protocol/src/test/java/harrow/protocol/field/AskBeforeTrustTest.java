@@ -21,7 +21,6 @@ import harrow.protocol.frame.TreeFrame.Need;
 import harrow.protocol.frame.TreeFrame.Report;
 import harrow.protocol.station.Promised;
 import harrow.protocol.wire.Reader;
-import harrow.testing.OpenBug;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -139,7 +138,6 @@ class AskBeforeTrustTest {
 
   /** B2711: vic has left the group and still answers, which is no sign that a side is back. */
   @Test
-  @OpenBug(id = "B140", failsWith = "views with ben")
   void andByThreeBesideAPastVisitor() {
     List<Machine> away =
         Stream.of("cho", "dan", "eve").map(name -> field.add(name, "camp")).toList();
@@ -164,7 +162,6 @@ class AskBeforeTrustTest {
 
   /** B2712: ben had left, so nobody seeks him, and only cho's disk says that they have met. */
   @Test
-  @OpenBug(id = "B140", failsWith = "views with ben")
   void andByOneThatRestartedLongBefore() {
     Machine cho = field.add("cho", "camp");
     form(List.of(cho));
@@ -206,9 +203,7 @@ class AskBeforeTrustTest {
     meetBenFirst(List.of(cho), 3 * SECOND);
   }
 
-  /** To wait so long for every newcomer would slow each join for as long as any peer is off. */
   @Test
-  @OpenBug(id = "B140", failsWith = "views with ben")
   void andByOneThatHasNeverSharedAViewWithHim() {
     Machine cho = field.add("cho", "camp");
     ana.start().join(GROUP);
@@ -221,8 +216,93 @@ class AskBeforeTrustTest {
     meetBenFirst(List.of(cho), 4 * SECOND);
   }
 
+  /** Ana was out of range first, and was told of the theft there. */
   @Test
-  void aPeerThatWasOffAlreadyDoesNotSlowAnothersReturn() {
+  void andByThoseWhoLostHimLongAfterHer() {
+    List<Machine> rest = Stream.of("cho", "dan", "eve").map(it -> field.add(it, "camp")).toList();
+    form(rest);
+    field.cut((one, _) -> one == ana);
+    field.run(30 * SECOND);
+    field.cut((one, _) -> one == ana || one == ben);
+    revokeBen();
+
+    meetBenFirst(rest, 4 * SECOND);
+  }
+
+  /** His companions have not heard either. Larger sides leave less time to wait. */
+  @ParameterizedTest
+  @CsvSource({"1, 4000", "6, 3000"})
+  void andIfHeComesBackInCompany(int companions, int stallMs) {
+    List<Machine> away = Stream.of("cho", "dan", "eve").map(it -> field.add(it, "camp")).toList();
+    List<Machine> his =
+        IntStream.range(0, companions).mapToObj(i -> field.add("hal" + i, "camp")).toList();
+    field.machines.forEach(each -> each.start(othersThan(each)).join(GROUP));
+    field.run(30 * SECOND);
+    field.awaitView(0, field.machines);
+    field.cut((one, other) -> one == ana || (away.contains(one) && !away.contains(other)));
+    revokeBen();
+
+    away.forEach(Machine::forgetEvents);
+    field.cut((one, _) -> one == ana);
+    field.run(stallMs * MS);
+    field.heal();
+
+    field.awaitView(
+        Promised.HEAL_US, Stream.of(List.of(ana), away, his).flatMap(List::stream).toList());
+    away.forEach(AskBeforeTrustTest::assertNoViewWithBen);
+  }
+
+  /** Only the joiner was given the peer that is off, so it alone waits. None outranks the root. */
+  @ParameterizedTest
+  @ValueSource(strings = {"eve", "gus", "hal"})
+  void aLeaveDoesNotSitOutAJoinersWait(String name) {
+    Machine leaver = field.add("cho", "camp");
+    form(List.of(leaver));
+    Machine off = field.add("off", "camp");
+    Machine joiner = field.add(name, "camp").start(ana, ben, off).join(GROUP);
+    field.run(2 * SECOND);
+
+    leaver.leave(GROUP);
+
+    field.awaitView(1500 * MS, List.of(ana, ben));
+    field.awaitView(Promised.SPLIT_US, List.of(ana, ben, joiner));
+  }
+
+  /** Its first dial is lost. Of these names, the last outranks the root. */
+  @ParameterizedTest
+  @ValueSource(strings = {"cho", "dan", "eve", "fay"})
+  void norDoesTheJoinerCallTheRollMeanwhile(String name) {
+    form(List.of());
+    Machine off = field.add("off", "camp");
+
+    field.cut((_, other) -> other.name.equals(name));
+    Machine joiner = field.add(name, "camp").start(ana, ben, off).join(GROUP);
+    field.run(Promised.FADE_US);
+    field.heal();
+
+    int withoutKeyMs = 0;
+    for (int ms = 0; ms < 7000; ms += 10) {
+      field.run(10 * MS);
+      withoutKeyMs += ana.view(GROUP) == null ? 10 : 0;
+    }
+
+    assertThat(withoutKeyMs).isLessThan(100);
+    field.awaitView(0, List.of(ana, ben, joiner));
+  }
+
+  @Test
+  void aStallIsWaitedOutSecondsAfterTheSplit() {
+    Machine cho = field.add("cho", "camp");
+    form(List.of(cho));
+    field.cut((one, _) -> one == cho);
+    ana.revoke(ben);
+    field.run(3 * SECOND);
+
+    meetBenFirst(List.of(cho), 4 * SECOND);
+  }
+
+  @Test
+  void aPeerThatIsOffSlowsAnothersReturnByHalfAHealAtMost() {
     List<Machine> rest = Stream.of("cho", "dan", "eve").map(it -> field.add(it, "camp")).toList();
     form(rest);
     ana.kill();
@@ -232,7 +312,7 @@ class AskBeforeTrustTest {
 
     field.heal();
     field.await(Promised.HEAL_US, "ben hears them", () -> rest.stream().anyMatch(this::answersBen));
-    field.awaitView(3 * SECOND, Stream.concat(Stream.of(ben), rest.stream()).toList());
+    field.awaitView(Promised.HEAL_US / 2, Stream.concat(Stream.of(ben), rest.stream()).toList());
   }
 
   @Test

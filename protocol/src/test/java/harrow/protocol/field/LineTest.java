@@ -7,7 +7,6 @@ import static harrow.protocol.station.Promised.HEAL_US;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.protocol.api.Event;
-import harrow.testing.OpenBug;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -37,7 +36,6 @@ class LineTest {
   }
 
   @Test
-  @OpenBug(id = "B2561", failsWith = "ms until the heal")
   void soDoFourInALine() {
     healWithReach(1);
   }

@@ -49,14 +49,14 @@ class QuarantineTest implements Vetting {
     field.run(SECOND);
     ben = ana.internals().links().at(other.address());
     Station station = ana.internals().station();
-    var quarantine = new Quarantine(station, new Tree(station, "other", 1), this, _ -> false);
+    var quarantine = new Quarantine(station, new Tree(station, "other", 1), this, _ -> 0);
     assertThat(quarantine.admits(ben)).isTrue();
     hasNobodyToAsk = false;
     return quarantine;
   }
 
   @Override
-  public boolean clears(Link device, long sinceUs, boolean wasLost) {
+  public boolean clears(Link device, long sinceUs, Merge merge) {
     return hasNobodyToAsk;
   }
 

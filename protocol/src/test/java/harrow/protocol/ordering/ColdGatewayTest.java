@@ -18,7 +18,6 @@ import harrow.protocol.network.Network;
 import harrow.protocol.network.Node;
 import harrow.protocol.station.Promised;
 import harrow.testing.Draw;
-import harrow.testing.OpenBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -45,7 +44,6 @@ class ColdGatewayTest {
   }
 
   @Test
-  @OpenBug(id = "B2713", failsWith = "ms until the first delivery")
   void andSoItDoesWhileItJoinsAFarOne() {
     assertThat(firstDeliveryMs(List.of("local", "wide")))
         .as("ms until the first delivery")

@@ -178,21 +178,34 @@ class FalseReceiptsTest {
     assertThat(liar.count(Counter.FRAMES_REJECTED)).isPositive();
   }
 
-  /** A root that says that all is stable, gives no totals, and never ends the view. */
+  @Test
+  void theMarkersThatSeekAProofAreFew() {
+    Implant inRoot = withholdTotals();
+    mesh.runFor(120 * SECOND);
+
+    assertThat(inRoot.view(GROUP).delivered()).as("markers").isLessThan(10);
+  }
+
+  /** All are offered before the sender holds its sends for want of a call (V27). */
   @Test
   void whatWaitsForProofIsBounded() {
+    withholdTotals();
+
+    for (int i = 0; i < 100; i++) {
+      sender.send(GROUP, "x".repeat(64 << 10), Priority.URGENT);
+      mesh.runFor(150 * MS);
+    }
+    mesh.runFor(15 * SECOND);
+    assertThat(sender.count(Counter.MESSAGES_SENT)).isBetween(16L, 66L);
+  }
+
+  /** A root that says that all is stable, gives no totals, and never ends the view. */
+  private Implant withholdTotals() {
     Implant inRoot = new Implant(root);
     inRoot.rewrite(Report.class, report -> Fields.with(report, "pace", Pace.FINE));
     new Implant(sender).tamper((_, frame) -> frame instanceof Totals ? List.of() : List.of(frame));
     sender.send(GROUP, "evacuate");
-    mesh.runFor(120 * SECOND);
-    assertThat(inRoot.view(GROUP).delivered()).as("markers").isLessThan(10);
-
-    for (int i = 0; i < 100; i++) {
-      sender.send(GROUP, "x".repeat(64 << 10), Priority.URGENT);
-      mesh.runFor(300 * MS);
-    }
-    assertThat(sender.count(Counter.MESSAGES_SENT)).isBetween(16L, 66L);
+    return inRoot;
   }
 
   private static Ack spoilt(Ack ack) {

@@ -105,6 +105,7 @@ class IntrusionTest {
     Siege siege = new Siege(Intruder.UNGRANTED);
     Stowaway stowaway = new Stowaway(siege.mesh, "kid", grant);
     stowaway.board(siege.root(), Usurper.entryOf(stowaway.host));
+    siege.awaitVetting();
     siege.members.removeLast().leave(GROUP);
     siege.mesh.runFor(SECOND);
 

@@ -65,6 +65,7 @@ class MeddlingTest {
     Member[] listed = new Member[tooMany ? Roster.MAX_MEMBERS : 1];
     Arrays.fill(listed, Usurper.entryOf(tooMany ? stowaway.host : siege.intruder));
     stowaway.board(siege.members.get(1), listed);
+    siege.awaitVetting();
     siege.members.removeLast().leave(GROUP);
 
     siege.mesh.awaitView(SECOND, siege.members);

@@ -19,6 +19,7 @@ import harrow.protocol.frame.StreamFrame;
 import harrow.protocol.frame.StreamFrame.Ordered;
 import harrow.protocol.frame.StreamFrame.Submit;
 import harrow.protocol.frame.TagSum;
+import harrow.protocol.frame.TreeFrame.Alarm;
 import harrow.protocol.frame.TreeFrame.Need;
 import harrow.protocol.frame.TreeFrame.Report;
 import harrow.protocol.roster.Member;
@@ -90,7 +91,6 @@ class OpenHolesTest {
 
   /** It passes messages on, and ignores all else. */
   @Test
-  @OpenBug(id = "B2343", failsWith = "sealed under the key")
   void aListedRootThatNeverCallsTheRollDoesNotKeepADeadMembersKeyInUse() {
     Mesh mesh = new Mesh(1, 40 * MS);
     List<Host> all = mesh.sites(3, 4, 15 * SECOND);
@@ -107,6 +107,39 @@ class OpenHolesTest {
     assertThat(sender.all(Event.View.class).isEmpty() && sender.count(Counter.MESSAGES_SENT) > 0)
         .as("sealed under the key of a member that crashed a minute ago")
         .isFalse();
+  }
+
+  @Test
+  void norAtASenderThatNobodyTells() {
+    assertThat(sealsUntold(true)).as("sealed under the key of a dead member").isFalse();
+  }
+
+  @Test
+  @OpenBug(id = "B2343", failsWith = "sealed under the key")
+  void evenIfItHasSentNothingSinceTheCrash() {
+    assertThat(sealsUntold(false)).as("sealed under the key of a dead member").isFalse();
+  }
+
+  /** No alarm reaches the sender, as when only the root had been watching the dead member. */
+  private static boolean sealsUntold(boolean sendsMeanwhile) {
+    Mesh mesh = new Mesh(1, 40 * MS);
+    List<Host> all = mesh.sites(3, 4, 15 * SECOND);
+    new Implant(all.getFirst())
+        .record(new ArrayList<>(), frame -> !(frame instanceof Frame.ForGroup));
+    Host sender = all.get(1);
+    new Implant(sender).record(new ArrayList<>(), frame -> !(frame instanceof Alarm));
+    sender.forgetEvents();
+
+    all.get(7).freeze(true);
+    if (sendsMeanwhile) {
+      sender.send(GROUP, "at the crash");
+    }
+    mesh.runFor(25 * SECOND);
+    long sealed = sender.count(Counter.MESSAGES_SENT);
+    sender.send(GROUP, "long after the crash");
+    mesh.runFor(SECOND);
+
+    return sender.all(Event.View.class).isEmpty() && sender.count(Counter.MESSAGES_SENT) > sealed;
   }
 
   @Test

@@ -73,6 +73,11 @@ final class Siege {
     mesh.runFor(SECOND);
   }
 
+  /** R7: the past member is silent, and is waited for before a newcomer is let in. */
+  void awaitVetting() {
+    mesh.runFor(5 * SECOND);
+  }
+
   private Host arrive(Intruder kind, Host past) {
     return switch (kind) {
       case OUTSIDER -> {

@@ -110,7 +110,9 @@ class LossFirstTest {
     Host best = hosts.getFirst();
     new Implant(sequencer)
         .hear(best, new Hello(GROUP, new Place(List.of(best.rank()), true), true));
-    mesh.awaitView(3 * SECOND, hosts.subList(0, 5));
+    mesh.await(3 * SECOND, "a view", () -> !sequencer.all(Event.View.class).isEmpty());
+    // R7: the other side also waits 4.5 s for the member that was killed.
+    mesh.awaitView(6 * SECOND, hosts.subList(0, 5));
 
     assertThat(sequencer.all(Event.View.class))
         .extracting(Event.View::cause)
