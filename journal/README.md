@@ -1095,9 +1095,11 @@ Their pages were written while they were open.
 - [B2743](bugs/B2743-a-later-reader-is-not-told-of-a-broken-order.md): a later reader got an author's messages reversed, with no gap and no mark
 - [B2744](bugs/B2744-a-file-never-crosses-a-full-link.md): under churn, a file never crossed a full uplink
 - [B2745](bugs/B2745-a-replaced-message-follows-a-later-one.md): a replaced message was told after a later one, just before its replacement
+- [B2746](bugs/B2746-an-emptied-disk-beside-a-silent-witness.md): an emptied disk missed a gap, although a witness of its first join was in reach
 - [B2747](bugs/B2747-a-gap-for-messages-that-were-all-replaced.md): a device got `may_have_belonged` for messages that had all been replaced
 - [B2775](bugs/B2775-a-record-steers-its-reader.md): an altered record steers its reader
 - [B2776](bugs/B2776-far-groups-shut-out-a-local-one.md): busy far groups shut out a local group's large publication
+- [B2748](bugs/B2748-a-pause-makes-a-message-overtake-its-own-feed.md): after a short pause, a message that was still on its way got `out_of_reach`
 - [B2850](bugs/B2850-leave-without-its-second-copy.md): a leave from a named group was undone, although it should have had a second copy
 - [B2851](bugs/B2851-session-gives-up-a-message-that-is-fetched-late.md): a stored session lost kept messages that its node fetched after a restart
 - [B2852](bugs/B2852-anothers-disk-blinds-assign.md): one field device's damaged store hid every instruction

@@ -10,4 +10,6 @@
 A file of 605 MiB, filled by SQL with a million messages and two million notes, first answered after 10.2 s, and now after 3.7 to 4.2 s (two runs each, in turn, on three busy cores). The tester's own store was not rebuilt.
 It still reads the whole file, so a slow card takes longer. A check beside the store's work would need a second connection, which the exclusive lock forbids.
 
-**Test.** None times it. `LargeStoreStartTest` asks that the first answer not wait for the whole file to be read, and is expected to fail. `IndexDamageTest` shows that the quicker check finds the damage.
+A check that takes over 6 s is treated like a hang, since the others should go around the node meanwhile. The reason that clients are given now says that it is the check.
+
+**Test.** `HungDiskTest.aLongCheckAtAStartIsCalledThat`. None times it. `LargeStoreStartTest` asks that the first answer not wait for the whole file to be read, and is expected to fail. `IndexDamageTest` shows that the quicker check finds the damage.

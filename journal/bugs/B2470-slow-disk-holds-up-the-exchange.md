@@ -10,5 +10,7 @@
 
 A first rule let the first by name of two slow neighbours stand aside. Detours make new neighbours, so one chain of six slow disks took turns for ever. Now a node that meets an unsound neighbour stays in the tree's exchange for the rest of the view. So slow disks that are neighbours may be no quicker than before.
 
+**"Not answering".** With three syncs to a commit, a job behind one of the store's own commits waited over 5 s, and the disk was called hung. Each finished commit now counts as an answer (`HungDiskTest.aDiskThatGetsThroughCommitsIsOnlySlow`).
+
 **Test.** `ExchangeTest.neighboursExchangeAroundASlowDisk`, `andDoSoBeforeItsFirstOffer`, `aFleetOfSlowDisksCatchesUpAndFallsSilent` and `CommitTimesTest`.
 Such a disk is still called "not answering" at times, and `SlowSyncTest` has that as an expected failure.

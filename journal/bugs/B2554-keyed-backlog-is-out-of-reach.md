@@ -10,4 +10,4 @@
 
 **Cost.** A device that lacks only a replaced message from within the fold gets a needless `expired`. It must have gone without word of it through a thousand further stretches of expiries. That reason is untrue, so it is [an open defect](../../docs/defects.md#kept-messages-are-lost-repeated-or-out-of-order).
 
-**Test.** `KeyedBacklogTest.howeverLargeTheBacklog`, and the one after it with 40,000.
+**Test.** `KeyedBacklogTest.howeverLargeTheBacklog`, and the one after it with 40,000. `oneThatLacksOnlyAReplacedMessageFromThereGetsNoGap` is expected to fail.

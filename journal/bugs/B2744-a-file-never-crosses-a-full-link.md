@@ -16,4 +16,6 @@ The failed asks had also been what made files take turns, so one reply then held
 
 **Cost.** After a slow spell, a lost ask is repeated later, within the same bounds of 40 and 160 s. Under churn a receipt can come up to 30 s later.
 
-**Test.** `FullLinkTest`, which has each of these.
+**What is open** (`--busy` 22040262). One member refills five others and a van with 230 files, from a share of 2 kB a second. It polls for each file that has no receipt, and sent 208,000 polls in an hour, of which 23,500 left their queues and 350 were answered, since the rest were for forgotten views by then. Those and the offers take most of the share. The polls need one bound for all feeds.
+
+**Test.** `FullLinkTest`, which has each of these. `howeverManyFilesAwaitTheirReceipts` is expected to fail.

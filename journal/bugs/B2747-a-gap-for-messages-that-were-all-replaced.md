@@ -18,4 +18,4 @@
 | `--small` 26200052 | The only witness was a visitor, and no recipient. The judge counts it as one, since it was in an earlier view of the author's. |
 | 31000913 | The witness had known the device for some milliseconds, which is less than the margin for its word's way. |
 
-In 31000488 and 32000734 the judge reports `OUT_OF_ORDER` after such a gap. The witness was away, or its disk failed, so the message came later and marked, as [the manual](../../docs/kept.md#limits) says.
+In 31000488, 32000734 and `--busy` 33040042 the judge reports `OUT_OF_ORDER` after such a gap. The witness was away, its disk failed, or a full link delayed its word, so the message came later and marked, as [the manual](../../docs/kept.md#limits) says.

@@ -197,7 +197,7 @@ final class NodeGroups implements Groups {
                 failure == null
                     && status.stores().stream()
                         .anyMatch(
-                            it -> it.group().equals(group) && it.failure().equals(DISK_HANGS)),
+                            it -> it.group().equals(group) && it.failure().startsWith(DISK_HANGS)),
             loop);
   }
 

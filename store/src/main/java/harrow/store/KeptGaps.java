@@ -22,14 +22,17 @@ import java.util.Set;
  * with a reason that is known to be true (H12).
  */
 final class KeptGaps {
+  /** A message of that feed, and a time after which it was sent. */
+  private record Told(long feed, long sentFromUs) {}
+
   private final Posts posts;
   private final Reach reach;
 
   /** The feeds that may be owed a gap once the members have given all, with that wait. */
   private final Map<Feed, Search> open = new LinkedHashMap<>();
 
-  /** For each author, a time after which a message that this run has told was surely sent. */
-  private final Map<String, Long> toldSentUs = new HashMap<>();
+  /** For each author, the youngest message that this run has told. */
+  private final Map<String, Told> youngest = new HashMap<>();
 
   KeptGaps(Posts posts, Reach reach) {
     this.posts = posts;
@@ -147,14 +150,19 @@ final class KeptGaps {
         judge(other, false);
       }
     }
-    toldSentUs.merge(author, sentFromUs(post, freshUntilUs), Math::max);
+    youngest.merge(
+        author,
+        new Told(feed.key(), sentFromUs(post, freshUntilUs)),
+        (one, other) -> one.sentFromUs > other.sentFromUs ? one : other);
   }
 
   /** That feed goes further than was known, and perhaps a later message has been told. */
   void onExtent(Feed feed) {
-    long sinceUs = toldSentUs.getOrDefault(feed.author.name(), Long.MIN_VALUE);
+    // Within a feed the numbers decide. Ages are out by as long as this node has stood still.
     if (!feed.isFile()
-        && feed.extent.lastSentUs < sinceUs
+        && youngest.get(feed.author.name()) instanceof Told told
+        && told.feed != feed.key()
+        && feed.extent.lastSentUs < told.sentFromUs
         && lacksUpTo(feed, feed.extent.lastSeq)) {
       pass(feed, feed.extent.lastSeq);
     }

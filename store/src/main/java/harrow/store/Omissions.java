@@ -41,6 +41,8 @@ final class Omissions {
   /** The feeds that have yet to be judged. */
   private final Map<Feed, Wait> open = new LinkedHashMap<>();
 
+  private long ownUs = Seniority.NOT_YET;
+
   Omissions(String self, Posts posts, Reach reach) {
     this.self = self;
     this.posts = posts;
@@ -63,7 +65,6 @@ final class Omissions {
   }
 
   private void askAge(Feed feed) {
-    long ownUs = posts.feeds.entitlement.belonging().seniority().ownUs();
     if (isMissed(feed) && feed.extent.lastSeq > 0 && ownUs != Seniority.LONG_AGO) {
       long uptimeUs = posts.records.nowUs() + posts.records.shelf.startedUs();
       reach.polls.askAge(feed, feed.extent.lastSeq, uptimeUs - ownUs);
@@ -103,6 +104,7 @@ final class Omissions {
 
   /** Does what is due, and returns when more will be. */
   long advance() {
+    followOwnJoin();
     // Before its first view the store has not been told since when this device belongs.
     if (open.isEmpty() || posts.feeds.entitlement.belonging().present().isEmpty()) {
       return NEVER;
@@ -122,6 +124,20 @@ final class Omissions {
       }
     }
     return open.values().stream().mapToLong(each -> each.endUs).min().orElse(NEVER);
+  }
+
+  /** The peers may show that this device has belonged for longer than its disk knew (G18). */
+  private void followOwnJoin() {
+    long latestUs = posts.feeds.entitlement.belonging().seniority().ownUs();
+    if (latestUs < ownUs && ownUs != Seniority.NOT_YET) {
+      for (Feed feed : posts.feeds.ofMessages()) {
+        if (!feed.gaps.raised.containsKey(GapReason.MAY_HAVE_BELONGED) && isMissed(feed)) {
+          feed.extent.judgedSeq = 0;
+          onNews(feed);
+        }
+      }
+    }
+    ownUs = latestUs;
   }
 
   /** They include its author. No other member can bring an addendum about. */

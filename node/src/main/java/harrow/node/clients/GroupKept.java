@@ -90,7 +90,7 @@ final class GroupKept {
     inquiries.put(new Asker(session, ref), inquiry);
     inquiry.setOwed(true);
     if (desk.isDiskOverdue()) {
-      inquiry.onFailure(StoreQueue.DISK_HANGS);
+      inquiry.onFailure(desk.whyOverdue());
     }
   }
 
@@ -222,7 +222,7 @@ final class GroupKept {
   }
 
   void onDiskOverdue() {
-    inquiries.values().forEach(inquiry -> inquiry.onFailure(StoreQueue.DISK_HANGS));
+    inquiries.values().forEach(inquiry -> inquiry.onFailure(desk.whyOverdue()));
     onChanged();
   }
 

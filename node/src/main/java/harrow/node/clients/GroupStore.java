@@ -8,6 +8,7 @@ import harrow.protocol.api.Bulk;
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Neighbour;
 import harrow.protocol.api.Priority;
+import harrow.protocol.api.Protocol;
 import harrow.protocol.api.Result;
 import harrow.protocol.api.Send;
 import harrow.store.Backdating;
@@ -56,6 +57,7 @@ final class GroupStore {
   private long clocksDueUs = NEVER;
   private boolean missedLive;
   private boolean knowsAll;
+  private boolean hasAskedSince;
 
   /** The highest time of any record that was delivered, since the disk may not have taken it. */
   private long seenUs;
@@ -308,7 +310,7 @@ final class GroupStore {
 
   void onDiskOverdue() {
     kept.onDiskOverdue();
-    watches.values().forEach(watch -> watch.onFailure(StoreQueue.DISK_HANGS));
+    watches.values().forEach(watch -> watch.onFailure(desk.whyOverdue()));
     onChanged();
   }
 
@@ -355,6 +357,10 @@ final class GroupStore {
     if (membership == 0) {
       desk.open(group);
     }
+    if (!hasAskedSince && membership != 0) {
+      hasAskedSince = true;
+      askSince(nowUs);
+    }
     if (!knowsAll && desk.tenure(group) instanceof Tenure tenure && tenure.knowsWhoBelongs) {
       knowsAll = true;
       var _ = kept.followBelonging();
@@ -377,6 +383,14 @@ final class GroupStore {
       nextUs = Math.min(nextUs, watch.advance(nowUs));
     }
     return Math.min(Math.min(nextUs, kept.advance(nowUs)), wills.advance(nowUs));
+  }
+
+  /** An emptied disk would take messages that leave it out for older than the device (H11). */
+  private void askSince(long nowUs) {
+    Protocol protocol = desk.switchboard.protocol();
+    if (!protocol.wasInEarlierRun(group, false)) {
+      protocol.askAboutEarlierRuns(nowUs, group);
+    }
   }
 
   /** Returns whether it has nothing more to do. */

@@ -51,6 +51,16 @@ public interface Store {
     return false;
   }
 
+  /** It grows with each commit that reaches the disk, even one that answers no job. */
+  default long commits() {
+    return 0;
+  }
+
+  /** Whether it is reading the whole file, as it does before its first job. */
+  default boolean isChecking() {
+    return false;
+  }
+
   /** The wall clock by which it stamps, or 0 if it has none. */
   default long wallUs() {
     return 0;

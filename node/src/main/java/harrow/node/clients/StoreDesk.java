@@ -368,6 +368,11 @@ final class StoreDesk implements Bulk.Listener {
     return overdueWrites > 0 || store.hangs();
   }
 
+  String whyOverdue() {
+    return StoreQueue.DISK_HANGS
+        + (store.isChecking() ? " yet, since a start reads the whole store to check it" : "");
+  }
+
   @Nullable Tenure tenure(String group) {
     return tenures.get(group);
   }

@@ -98,7 +98,7 @@ final class StoreOutputs implements Replicas.Outputs {
 
   @Nullable String failureOf(String group) {
     return desk.isDiskOverdue()
-        ? StoreQueue.DISK_HANGS
+        ? desk.whyOverdue()
         : failures.getOrDefault(group, desk.inheritance.failure());
   }
 

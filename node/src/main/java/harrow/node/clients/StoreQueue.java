@@ -250,6 +250,10 @@ final class StoreQueue {
     return desk.jobs.hasAbandonedWrites() || desk.isDiskOverdue();
   }
 
+  private boolean isOverdue(Entry entry) {
+    return Math.min(atDiskUs(entry), desk.store.silentUs()) >= DISK_US;
+  }
+
   private long atDiskUs(Entry entry) {
     return desk.store.runningUs() - entry.startedUs;
   }
@@ -327,8 +331,9 @@ final class StoreQueue {
       }
     }
     Predicate<Entry> isInTheWay = entry -> entry.holds.stream().anyMatch(given::contains);
-    giveUp(atDisk, isInTheWay, DISK_HANGS);
-    giveUp(unstarted, isInTheWay.or(entry -> entry.send.holdMs() * MS <= silentUs), DISK_HANGS);
+    giveUp(atDisk, isInTheWay, desk.whyOverdue());
+    giveUp(
+        unstarted, isInTheWay.or(entry -> entry.send.holdMs() * MS <= silentUs), desk.whyOverdue());
     return nextUs;
   }
 
@@ -376,8 +381,8 @@ final class StoreQueue {
 
   /** Only a disk that is overdue has failed. A short hold can pass at any. */
   private String waitForDisk(Entry entry) {
-    return desk.isDiskOverdue() || (atDisk.contains(entry) && atDiskUs(entry) >= DISK_US)
-        ? "hold_ms passed, and " + DISK_HANGS
+    return desk.isDiskOverdue() || (atDisk.contains(entry) && isOverdue(entry))
+        ? "hold_ms passed, and " + desk.whyOverdue()
         : "hold_ms passed while this node's disk was still writing";
   }
 
@@ -394,7 +399,7 @@ final class StoreQueue {
   Held held() {
     int waiting = unstarted.size() + outgoing.size();
     if (desk.isDiskOverdue()) {
-      return new Held(waiting + atDisk.size(), DISK_HANGS);
+      return new Held(waiting + atDisk.size(), desk.whyOverdue());
     } else if (unstarted.isEmpty()) {
       return atDisk.isEmpty() ? new Held(waiting, "an earlier send with its key") : Held.NONE;
     }
@@ -448,7 +453,7 @@ final class StoreQueue {
   /** A client's short hold is no reason to tell the others that the disk has failed. */
   private void abandon(Entry entry) {
     desk.jobs.countAbandoned(1);
-    entry.isOverdue = atDiskUs(entry) >= DISK_US;
+    entry.isOverdue = isOverdue(entry);
     if (entry.isOverdue) {
       desk.countOverdue(1);
     }

@@ -27,6 +27,7 @@ final class WatchedStore implements Store {
   private long lastUs;
   private long runningUs;
   private long heardUs;
+  private long commits;
 
   WatchedStore(Store store) {
     this.store = store;
@@ -60,12 +61,21 @@ final class WatchedStore implements Store {
   private <T> Consumer<Answer<T>> counted(Consumer<Answer<T>> done) {
     heardUs = openJobs++ == 0 ? runningUs : heardUs;
     return answer -> {
-      heardUs = runningUs;
       openJobs--;
-      silentLooks = 0;
-      lookUs = NEVER;
+      onProgress();
       done.accept(answer);
     };
+  }
+
+  private void onProgress() {
+    heardUs = runningUs;
+    silentLooks = 0;
+    lookUs = NEVER;
+  }
+
+  @Override
+  public boolean isChecking() {
+    return store.isChecking();
   }
 
   @Override
@@ -88,7 +98,7 @@ final class WatchedStore implements Store {
     return runningUs;
   }
 
-  /** For how long, on that clock, it has had work and given no answer. */
+  /** For how long, on that clock, it has had work and shown no progress. */
   long silentUs() {
     return openJobs == 0 ? 0 : runningUs - heardUs;
   }
@@ -101,6 +111,11 @@ final class WatchedStore implements Store {
   void look(long nowUs) {
     runningUs += hasStoodStill(nowUs) ? 0 : nowUs - lastUs;
     lastUs = nowUs;
+    if (store.commits() != commits) {
+      // On a slow disk a job can wait behind several commits of the store's own.
+      commits = store.commits();
+      onProgress();
+    }
     if (openJobs > 0 && (lookUs == NEVER || nowUs >= lookUs)) {
       silentLooks += hangs() ? 0 : 1;
       lookUs = nowUs + LOOK_US;

@@ -3,6 +3,8 @@ package harrow.node.store;
 import static harrow.protocol.station.Agenda.MS;
 import static harrow.protocol.station.Agenda.SECOND;
 
+import java.util.concurrent.atomic.AtomicLong;
+
 /** How long the disk takes for the commits that write. */
 final class CommitTimes {
   /** An exchange through a node waits for about ten of its commits, and a detour takes seconds. */
@@ -11,6 +13,7 @@ final class CommitTimes {
   /** A disk stays slow for this long, so that detours do not come and go with each commit. */
   private static final long MEMORY_US = 60 * SECOND;
 
+  private final AtomicLong count = new AtomicLong();
   private long lastUs;
   private long slowAtUs;
   private boolean isSlow;
@@ -25,6 +28,12 @@ final class CommitTimes {
       isSlow = false;
     }
     lastUs = tookUs;
+    count.incrementAndGet();
+  }
+
+  /** Any thread may ask. */
+  long count() {
+    return count.get();
   }
 
   long lastUs() {

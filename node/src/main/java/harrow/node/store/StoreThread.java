@@ -68,6 +68,8 @@ public final class StoreThread implements Store, AutoCloseable {
   private @Nullable Thread thread;
   private volatile boolean closed;
   private volatile boolean isSlow;
+  private volatile boolean isChecking;
+  private volatile @Nullable CommitTimes commits;
 
   /** The store's thread runs {@code wake} when {@link #poll} has something to do. */
   public StoreThread(
@@ -96,6 +98,16 @@ public final class StoreThread implements Store, AutoCloseable {
   @Override
   public boolean isSlow() {
     return isSlow;
+  }
+
+  @Override
+  public long commits() {
+    return commits instanceof CommitTimes times ? times.count() : 0;
+  }
+
+  @Override
+  public boolean isChecking() {
+    return isChecking;
   }
 
   @Override
@@ -169,7 +181,11 @@ public final class StoreThread implements Store, AutoCloseable {
     Consumer<String> warnings = line -> warnSparingly(clocks.elapsedUs().getAsLong(), line);
     SqliteStorage storage =
         new SqliteStorage(directory, identity, Entropy.system(), clocks, warnings);
+    commits = storage.database.commits;
     try {
+      isChecking = Files.exists(storage.database.file());
+      var _ = storage.replacements();
+      isChecking = false;
       Replicas replicas =
           new Replicas(
               () -> identity, storage, Limits.DEFAULT, new Deferred(answers::add), warnings);

@@ -51,10 +51,22 @@ class HungDiskTest {
   private Replicas replicas;
   private Client ana;
   private boolean hangs;
+  private boolean isChecking;
+  private long commits;
   private Runnable afterCommit = () -> {};
 
   /** While it hangs, one job is stuck in its sync and the others have not begun. */
   private final class HangingStore implements Store {
+    @Override
+    public long commits() {
+      return commits;
+    }
+
+    @Override
+    public boolean isChecking() {
+      return isChecking;
+    }
+
     @Override
     public boolean mayHoldRecords() {
       return false;
@@ -336,6 +348,27 @@ class HungDiskTest {
     pair.runFor(SECOND);
     hangs = true;
     return witness;
+  }
+
+  @Test
+  void aDiskThatGetsThroughCommitsIsOnlySlow() {
+    pair.join(pair.bo).awaitMembers(2);
+    for (int commit = 0; commit < 5; commit++) {
+      pair.runFor(3 * SECOND);
+      commits++;
+    }
+
+    assertThat(told()).isEmpty();
+    assertThat(pair.ana.stores()).noneMatch(it -> StoreQueue.DISK_HANGS.equals(it.failure()));
+  }
+
+  @Test
+  void aLongCheckAtAStartIsCalledThat() {
+    isChecking = true;
+    pair.join(pair.bo).awaitMembers(2);
+    pair.runFor(8 * SECOND);
+
+    assertThat(pair.ana.stores().getFirst().failure()).endsWith("the whole store to check it");
   }
 
   @Test

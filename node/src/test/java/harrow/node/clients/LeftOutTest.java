@@ -443,7 +443,6 @@ class LeftOutTest {
 
   /** Ana's disk cannot testify, but its register answers (G18). */
   @Test
-  @OpenBug(id = "B2746", failsWith = "to contain exactly")
   void itIsIfThatWitnessIsInReach() {
     Switchboard eve = net.add("eve");
     useDisk(eve, "eve");

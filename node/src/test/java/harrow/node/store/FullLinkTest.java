@@ -7,6 +7,7 @@ import harrow.node.store.Camp.Node;
 import harrow.protocol.bulk.Piece;
 import harrow.protocol.bulk.Piece.Topic;
 import harrow.store.PostReader;
+import harrow.testing.OpenBug;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -102,6 +103,20 @@ class FullLinkTest extends KeptCamp {
     List<byte[]> polls = tap(Topic.POLL, bo);
     churn(120);
     assertThat(polls).hasSizeBetween(4, 24);
+  }
+
+  /** A full link's least share passes about one a second, and the rest go stale in its queue. */
+  @Test
+  @OpenBug(id = "B2744", failsWith = "polls in two minutes")
+  void howeverManyFilesAwaitTheirReceipts() {
+    ExpiredFilesTest.sendFiles(ana, 60, 100, HOUR_S);
+    bo.tamper = piece -> Piece.isOf(Topic.ANSWER, piece) ? NOTHING : piece;
+    camp.link(ana, bo);
+    churn(60);
+
+    List<byte[]> polls = tap(Topic.POLL, bo);
+    churn(120);
+    assertThat(polls.size()).as("polls in two minutes").isLessThan(120);
   }
 
   private static List<byte[]> tap(Topic topic, Node... receivers) {

@@ -1,12 +1,16 @@
 package harrow.node.store;
 
+import static harrow.protocol.station.Agenda.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.protocol.api.Neighbour;
+import harrow.protocol.api.Payload;
+import harrow.protocol.api.Priority;
 import harrow.protocol.bulk.Piece;
 import harrow.store.Had;
 import harrow.store.PostReader;
 import harrow.store.Unread;
+import harrow.store.kept.Body;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -52,6 +56,26 @@ class OvertakenTest extends KeptCamp {
     camp.settle();
 
     assertThat(told(bo)).containsSubsequence("order", "here");
+  }
+
+  /** Bo stands still for a moment, and so takes the first for younger than the last. */
+  @Test
+  void noMessageOvertakesALaterOneOfItsOwnFeed() {
+    camp.link(ana, bo, cy);
+    camp.settle();
+    camp.cut(ana, bo);
+    var first = send(ana, "one");
+    send(ana, "two");
+    var body = new Body(new Payload(new byte[] {'3'}, true), HOUR_S, "", null);
+    var last = ana.with(replica -> replica.kept().writer().send(body, Priority.BULK, null));
+    camp.runFor(5 * SECOND);
+    deliver(ana, first, bo);
+    camp.link(ana, bo);
+    camp.settle();
+    deliver(ana, last, bo);
+    camp.settle();
+
+    assertThat(told(bo)).containsExactly("one", "two", "3");
   }
 
   private void skipOneAsReplaced() {

@@ -50,9 +50,12 @@ final class ForgottenJoin {
     }
   }
 
-  void onAnswer(long knownMs) {
+  /** Returns whether that answer shows it. */
+  boolean onAnswer(long knownMs) {
     long runMs = (station.nowUs() - startedUs) / MS;
-    isShown |= asksUntilUs != Agenda.LONG_AGO && knownMs > runMs + runMs / DRIFT;
+    boolean shows = asksUntilUs != Agenda.LONG_AGO && knownMs > runMs + runMs / DRIFT;
+    isShown |= shows;
+    return shows;
   }
 
   boolean isShown() {

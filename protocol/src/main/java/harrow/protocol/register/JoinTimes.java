@@ -5,6 +5,7 @@ import harrow.protocol.api.Seniority;
 import harrow.protocol.api.Seniority.Join;
 import harrow.protocol.roster.Member;
 import harrow.protocol.roster.Roster;
+import harrow.protocol.station.Agenda;
 import harrow.protocol.station.CredentialName;
 import harrow.protocol.station.Station;
 import harrow.protocol.wire.Reader;
@@ -88,6 +89,16 @@ final class JoinTimes {
   /** The disk holds this device's join. An earlier build has left no record of its time. */
   void presumeOld() {
     setOwn(Seniority.LONG_AGO);
+  }
+
+  /** A peer has known for so long that this device belongs, and its disk had lost that (G18). */
+  void onForgotten(long knownMs) {
+    long sinceUs = uptimeUs() - Math.min(knownMs, Long.MAX_VALUE / 2 / Agenda.MS) * Agenda.MS;
+    if (sinceUs < ownUs) {
+      setOwn(sinceUs);
+      firstView = Roster.EMPTY;
+      companions.clear();
+    }
   }
 
   void onResigned() {

@@ -219,7 +219,11 @@ public final class Registrar implements Service {
 
   /** See {@link harrow.protocol.api.Protocol#askAboutEarlierRuns}. */
   public void askAboutEarlierRuns(String group) {
-    use(group).forgotten.ask();
+    ForgottenJoin forgotten = use(group).forgotten;
+    forgotten.ask();
+    // The store's first messages are only a few round trips away (H11).
+    forgotten.poll(links);
+    station.agenda.soon();
   }
 
   Unfinished unfinished(String group) {
@@ -282,7 +286,9 @@ public final class Registrar implements Service {
       return;
     }
     if (since.isAnswer()) {
-      kept.forgotten.onAnswer(since.knownMs());
+      if (kept.forgotten.onAnswer(since.knownMs())) {
+        kept.register.joinTimes.onForgotten(since.knownMs());
+      }
     } else if (!from.isFlooded()) {
       long knownMs = kept.register.joinTimes.ageUs(from.name()) / Agenda.MS;
       new Since(since.group(), true, knownMs).sendTo(from);
