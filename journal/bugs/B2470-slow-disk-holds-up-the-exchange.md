@@ -13,4 +13,4 @@ A first rule let the first by name of two slow neighbours stand aside. Detours m
 **"Not answering".** With three syncs to a commit, a job behind one of the store's own commits waited over 5 s, and the disk was called hung. Each finished commit now counts as an answer (`HungDiskTest.aDiskThatGetsThroughCommitsIsOnlySlow`).
 
 **Test.** `ExchangeTest.neighboursExchangeAroundASlowDisk`, `andDoSoBeforeItsFirstOffer`, `aFleetOfSlowDisksCatchesUpAndFallsSilent` and `CommitTimesTest`.
-Such a disk is still called "not answering" at times, and `SlowSyncTest` has that as an expected failure.
+`SlowSyncTest` shows that such a disk is not blamed.

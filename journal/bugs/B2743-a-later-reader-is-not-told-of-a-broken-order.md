@@ -6,8 +6,8 @@
 
 **Cause.** The gap was all that said so, and it ends when its message comes. Consumers lost `out_of_reach` in the same way.
 
-**Fix.** A late message that is told after a later one of its author is marked `unordered`, whatever let the other pass.
+**Fix.** A late message that is told after a later one of its author is marked `unordered`, whatever let the other pass. A follower is then also still told `may_have_belonged`, as it was `out_of_reach`.
 
 **Cost.** A reader that had the gap sees the mark too.
 
-**Test.** `OvertakenTest`.
+**Test.** `OvertakenTest`, and `LeftOutTest.butALaterFollowerIsToldItIfTheOrderStaysBroken`.

@@ -8,7 +8,9 @@
 
 **Fix.** Members tell such a device when all of a feed was replaced. It then goes without nothing, and raises no gap.
 
-**Test.** `LeftOutTest.itGetsNoGapForWhatHasAllBeenReplaced`.
+**Its kin** (35000471). A true gap went on being told after its message had come, since an earlier one of that feed, which was older than the device, was still lacking. That one no longer counts.
+
+**Test.** `LeftOutTest.itGetsNoGapForWhatHasAllBeenReplaced`, and the one after it.
 
 **The other seeds** of `FALSE_GAP` show true gaps, which the judge takes for needless:
 
@@ -18,4 +20,4 @@
 | `--small` 26200052 | The only witness was a visitor, and no recipient. The judge counts it as one, since it was in an earlier view of the author's. |
 | 31000913 | The witness had known the device for some milliseconds, which is less than the margin for its word's way. |
 
-In 31000488, 32000734 and `--busy` 33040042 the judge reports `OUT_OF_ORDER` after such a gap. The witness was away, its disk failed, or a full link delayed its word, so the message came later and marked, as [the manual](../../docs/kept.md#limits) says.
+In 31000488, 32000734, `--small` 35020128 and `--busy` 33040042 the judge reports `OUT_OF_ORDER` after such a gap. The witness was away, its disk failed, or a full link delayed its word, so the message came later and marked, as [the manual](../../docs/kept.md#limits) says.

@@ -290,7 +290,7 @@ final class KeptGaps {
     Spans numbers = lacking(feed, 1, lastSeq);
     numbers.removeAll(had);
     return switch (reason) {
-      case MAY_HAVE_BELONGED -> feed.had.firstAbsent(1) <= Math.max(1, feed.extent.judgedSeq);
+      case MAY_HAVE_BELONGED -> posts.omissions.stillLacks(feed);
       case OUT_OF_REACH -> (!numbers.isEmpty() && !isRevokedInstead(feed)) || lacksUnknown(feed);
       case EXPIRED, REVOKED, DAMAGED, PENDING -> !numbers.isEmpty();
     };

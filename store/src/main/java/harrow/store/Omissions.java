@@ -150,15 +150,30 @@ final class Omissions {
         .toList();
   }
 
+  /**
+   * Whether its gap stands. What precedes an addendum counts unless it is older than this device.
+   */
+  boolean stillLacks(Feed feed) {
+    boolean isRestOlder =
+        posts.mayHold(feed)
+            && posts.feeds.entitlement.belonging().seniority().ownUs() != Seniority.NOT_YET
+            && !isMissed(feed)
+            && !wasOwedToLost(feed);
+    return feed.had.firstAbsent(isRestOlder ? posts.firstToHold(feed) : 1)
+        <= Math.max(1, feed.extent.judgedSeq);
+  }
+
+  private boolean wasOwedToLost(Feed feed) {
+    return posts.firstToHold(feed) > 1
+        && posts.feeds.entitlement.wasOwedToLost(feed.header.recipients(), self);
+  }
+
   private void judge(Feed feed) {
     open.remove(feed);
     if (feed.equals(posts.feeds.find(feed.key()))) {
-      boolean wasOwed =
-          posts.firstToHold(feed) > 1
-              && posts.feeds.entitlement.wasOwedToLost(feed.header.recipients(), self);
       // A holder that has yet to hear of a revocation gives the lost device's to its replacement.
       boolean lacksSome = feed.had.firstAbsent(1) <= Math.max(1, feed.extent.lastSeq);
-      if (lacksSome && (wasOwed || isMissed(feed))) {
+      if (lacksSome && (wasOwedToLost(feed) || isMissed(feed))) {
         posts.gaps.raise(feed, GapReason.MAY_HAVE_BELONGED);
       }
       feed.extent.judgedSeq = feed.extent.lastSeq;

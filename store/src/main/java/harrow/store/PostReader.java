@@ -114,6 +114,7 @@ public final class PostReader {
                   .filter(isInPage::test)
                   .filter(_ ->
                       reason == GapReason.OUT_OF_REACH
+                          || (reason == GapReason.MAY_HAVE_BELONGED && !feed.unordered.isEmpty())
                           || posts.gaps.stillHolds(feed, reason, new Spans()))
                   .forEach(arrival -> losses.add(new Loss(feed, reason, arrival, false))));
           return losses;

@@ -483,6 +483,40 @@ class LeftOutTest {
     assertThat(toldTo(reader)).endsWith("there").doesNotContain(GAP);
   }
 
+  @Test
+  void itsGapEndsWhenItIsAddedThoughAnOlderMessageOfThatFeedIsNotForIt() {
+    keep("before");
+    Client reader = arrive();
+    keep("after");
+    disks.get("ana").hangs = true;
+    net.cutOff.clear();
+    pass(90);
+    assertThat(toldTo(reader)).containsExactly(GAP);
+    disks.get("ana").hangs = false;
+    heal();
+
+    Client later = follow();
+    pass(1);
+    assertThat(toldTo(later)).containsExactly("after");
+  }
+
+  @Test
+  void butALaterFollowerIsToldItIfTheOrderStaysBroken() {
+    Client reader = arrive();
+    keep("go");
+    disks.get("ana").hangs = true;
+    net.cutOff.clear();
+    author.awaitMembers(3);
+    keep("cancel");
+    pass(90);
+    disks.get("ana").hangs = false;
+    heal();
+
+    Client later = follow();
+    pass(1);
+    assertThat(toldTo(later)).isEqualTo(toldTo(reader)).containsExactly(GAP, "cancel", "go");
+  }
+
   private static Request keyed(String text) {
     var send = new Request.Send(GROUP, text, new Payload(text.getBytes(UTF_8), true));
     return new Request.ForStore(new KeptRequest.Keep(send, 3600, "position", null));

@@ -10,7 +10,6 @@ import harrow.node.clients.Pair.Client;
 import harrow.node.store.InlineStore;
 import harrow.node.store.SlowStore;
 import harrow.protocol.api.Payload;
-import harrow.testing.OpenBug;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -28,7 +27,6 @@ class SlowSyncTest {
 
   /** A commit syncs the log and then the file, and a write can wait for three commits. */
   @Test
-  @OpenBug(id = "B2470", failsWith = "blame for a disk that goes on saving")
   void norIsOneWhoseSyncsTakeASecond() {
     assertIsNotBlamed(2 * SECOND);
   }

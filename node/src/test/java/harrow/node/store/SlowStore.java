@@ -31,6 +31,7 @@ public final class SlowStore implements Store, AutoCloseable {
   private final SqliteStorage storage;
   private final Replicas replicas;
   private long busyUntilUs;
+  private long commits;
 
   public SlowStore(Path directory, Identity identity, LongSupplier nowUs) {
     this.nowUs = nowUs;
@@ -44,6 +45,7 @@ public final class SlowStore implements Store, AutoCloseable {
             (_, method, arguments) -> {
               if (method.getName().equals("commit") && storage.database.isWriting()) {
                 busyUntilUs = ownUs.getAsLong() + commitUs;
+                put(_ -> commits++);
               }
               return method.invoke(storage, arguments);
             });
@@ -53,6 +55,11 @@ public final class SlowStore implements Store, AutoCloseable {
 
   private void put(Consumer<Replicas.Outputs> work) {
     outputs.add(new Output(busyUntilUs, work));
+  }
+
+  @Override
+  public long commits() {
+    return commits;
   }
 
   @Override
