@@ -51,7 +51,7 @@ A model that had written none of these changes read each in full.
 | the hunt's `Hunt`, `Plan` and `Run` | An ordinary seed has the same dice, waits and judges. Only `--busy` waits on for as long as debts fall. |
 | `SharedMapTest` | Three cases follow a changed design: only a marker's latest change is put, and a late one is put with its date. What clients are shown is asked as exactly. The played store now does the ranking, so that rests on `DatedPutTest`. |
 | `GapsTest` | Three cases follow a changed promise (B1491). One had been deleted, and is back under the new promise. |
-| `UnheardLeaveTest` | **Eased:** its fix gave the first case a second witness. The case with one is back, and passes. |
+| `UnheardLeaveTest` | **Eased:** its fix gave the first case a second witness. That fix was undone, and the test is as it was. |
 | `IndexDamageTest` | The older case is unchanged. A new one asserted nothing unless the neighbour caught up. It must now be told why it does not. |
 
 ## Cases that had been dropped or eased

@@ -1,6 +1,6 @@
 # B2258: an unheard leave beats a later join after two lost disks
 
-Found by reading [what the design left](../every-start-a-restore.md#what-is-left).
+**Open.** Found by reading [what the design left](../every-start-a-restore.md#what-is-left).
 
 **How it shows.** A device leaves where nobody hears it, loses that disk, and joins again from an empty one. After a reboot the disk with the leave is restored. The members then no longer miss the device, though its last request was to join.
 
@@ -12,11 +12,10 @@ So any rule is wrong in one of the two. A leave with the lowest number that will
 **What that does not prove.** It was first taken for the whole bug. But a restore begins a new run, and in the test the leave is made in a run that the members had seen before the join.
 A leave that named its run would differ in the two orders, and a member that remembered the order of those runs could tell which is older. Only two copies that run at once would defeat that.
 
-**Fix.** A leave names its run already. Each member now notes, on disk, the order of the last eight runs in which its views listed a device as one that belongs (`ListedRuns`). A leave from an earlier run than the latest is answered with a sighting of a higher number, which spreads as any other does.
-So the order of registrations stays the same at every node, and nothing changes on the wire. The device is missed as `unconfirmed`. If two copies did run at once, the one that left ends that by answering the challenge (G9).
+**Tried, and undone.** Each member noted on disk the order of the runs that its views listed as belonging, and answered a leave of an earlier run with a higher sighting. That passed, also after the witness's restart and at a member that had seen only the later run (d272872a).
+A model tester then showed that a mere visit from an old or emptied disk undid a confirmed leave, since a visitor is listed with whatever join it holds. That takes one lost disk, where this bug takes two. `VisitAfterLeaveTest` now guards against it.
+Counting a run only once a new join arrives from it failed the first case: an empty disk signs the very bytes of the first join.
 
-**A wrong guess.** The first form left it to the sighting to spread. But a neighbour that has shared the recent views is taken to share the sightings, although it may have seen only the later run.
+**What is left to try.** A listing could say whether its run has itself asked to join. That takes a bit in each member's entry.
 
-**Cost.** Each member writes a line for each device's restart, and keeps about 100 bytes for each device of a group.
-
-**Test.** `UnheardLeaveTest`. Its first case was expected to fail before. The second fails without the record on disk, and the third without the passing on.
+**Test.** `UnheardLeaveTest.theLaterJoinStandsWhenTheDiskWithTheLeaveIsRestored` is expected to fail. It passes without the restore.

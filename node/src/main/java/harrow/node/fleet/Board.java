@@ -176,6 +176,7 @@ public final class Board {
     return at(key(OBEYED, device, group))
         .flatMap(post -> Obeyed.parse(post.key, post.text))
         .filter(it -> it.given().instruction().wish() instanceof Instruction.Join)
+        .filter(it -> it.answer().result() == Answer.Result.DONE)
         .isPresent();
   }
 

@@ -67,7 +67,12 @@ final class Visit implements Outlet {
 
   @Override
   public void tell(Notice notice) {
-    if (!(notice instanceof Notice.Message)) {
+    // The answer to a resignation must not wake the agent, which would ask again.
+    boolean isIdle =
+        notice instanceof Notice.Message
+            || notice instanceof Notice.Resigned
+            || (notice instanceof Notice.Rejected refusal && !group.equals(refusal.group()));
+    if (!isIdle) {
       unread.add(notice);
       wake.run();
     }

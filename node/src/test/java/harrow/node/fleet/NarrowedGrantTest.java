@@ -178,8 +178,10 @@ class NarrowedGrantTest {
 
     var leave = hq.instruct(ben, "evac", new Instruction.Leave(List.of()));
     var needless = hq.instruct(ben, "air", new Instruction.Leave(List.of()));
+    ben.agentTurns = 0;
     region.run(MINUTE);
 
+    assertThat(ben.agentTurns).as("a refusal must not wake its own agent").isLessThan(1000);
     assertThat(hq.boardOf(ben).answerTo(leave).orElseThrow().result())
         .isEqualTo(Answer.Result.REFUSED);
     assertThat(hq.boardOf(ben).answerTo(needless).orElseThrow().text())

@@ -164,6 +164,7 @@ final class Region implements AutoCloseable {
     private int disks;
     private long dueUs = NEVER;
     private long agentUs;
+    int agentTurns;
 
     private Device(Identity installed, String site, Address address) {
       this.address = address;
@@ -334,6 +335,7 @@ final class Region implements AutoCloseable {
       dueUs = NEVER;
       if (agentUs <= nowUs) {
         agentUs = NEVER;
+        agentTurns++;
         long nextUs = agent.advance(nowUs);
         agentUs = Math.min(agentUs, nextUs);
       }

@@ -65,7 +65,6 @@ final class Register {
   final String group;
   final JoinTimes joinTimes;
   final HeldTimes heldTimes;
-  final ListedRuns runs = new ListedRuns();
   private final Station station;
   private final Map<String, Registration> signed = new LinkedHashMap<>();
   private final Map<String, Sighting> sighted = new LinkedHashMap<>();
@@ -118,20 +117,8 @@ final class Register {
     if (held != null) {
       changesInPeriod.merge(offered.device(), 1, Integer::sum);
     }
-    if (belongs(offered.device()) && runs.outlive(offered)) {
-      outbid(offered);
-    }
     put(offered);
     return Verdict.NEW;
-  }
-
-  /** The device has since joined from a disk that lacked that leave, and so with any number. */
-  private void outbid(Registration leave) {
-    Sighting join = Sighting.of(leave.credential(), leave.serial() + 1);
-    if (join.serial() <= Member.MAX_SERIAL
-        && !(sighted.get(leave.device()) instanceof Sighting seen && seen.isLaterThan(join))) {
-      put(join);
-    }
   }
 
   /** Takes one that has been checked, signed here, or read from this node's own disk. */
@@ -189,17 +176,6 @@ final class Register {
   }
 
   private List<Member> witness(List<Member> members, int mostUnproved) {
-    List<Member> postponed = sight(members, mostUnproved);
-    for (Member member : members) {
-      String device = member.name();
-      if (member.belongs() && knows(device) && !device.equals(station.identity.name())) {
-        runs.onListed(member);
-      }
-    }
-    return postponed;
-  }
-
-  private List<Member> sight(List<Member> members, int mostUnproved) {
     List<Member> news = new ArrayList<>(members);
     news.removeIf(this::isKnownAsListed);
     if (news.isEmpty()) {
@@ -366,7 +342,6 @@ final class Register {
       held.remove(each.device());
       if (!signed.containsKey(each.device())) {
         heldTimes.forget(each.device());
-        runs.forget(each.device());
       }
       belonging += Boolean.compare(belongs(each.device()), belonged);
       discrepancies.add(each.device());

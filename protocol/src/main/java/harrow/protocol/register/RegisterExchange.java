@@ -98,10 +98,6 @@ public final class RegisterExchange {
     restsUntilUs = LONG_AGO;
     neighbours.values().forEach(each -> each.owe(device));
     calmLeavers.onRegistered(device);
-    if (register.find(device) instanceof Registration leave && register.runs.outlive(leave)) {
-      // A neighbour that has shared only the recent views may not know of the earlier run.
-      shared.onReported(device);
-    }
     if (versionSeen == register.version() - 1
         && register.find(device) instanceof Registration latest
         && latest.isJoin()

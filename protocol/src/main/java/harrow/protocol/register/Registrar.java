@@ -45,11 +45,10 @@ public final class Registrar implements Service {
   private static final String DOUBTS = "doubts";
   private static final String SINCE = "since";
   private static final String HELD = "held";
-  private static final String RUNS = "runs";
   private static final String UPTIME = "uptime";
   private static final String OTHER_VERSIONS = "other-versions";
   private static final List<String> OF_A_GROUP =
-      List.of(SIGNED, SIGHTED, OWED, ENDED, UNFINISHED, DOUBTS, SINCE, HELD, RUNS);
+      List.of(SIGNED, SIGHTED, OWED, ENDED, UNFINISHED, DOUBTS, SINCE, HELD);
 
   /** One group's register, and the version of it that the disk has been given. */
   private final class Kept {
@@ -67,7 +66,6 @@ public final class Registrar implements Service {
     boolean hadJoined;
     long savedVersion;
     long savedJoinTimes;
-    long savedRuns;
     List<byte[]> savedOwed = List.of();
     List<byte[]> savedEnd = List.of();
     List<byte[]> savedUnfinished = List.of();
@@ -134,7 +132,6 @@ public final class Registrar implements Service {
     Kept kept = new Kept(group);
     restore(table(SIGHTED, group), record -> kept.register.put(Sighting.parse(record)));
     restore(table(SIGNED, group), record -> kept.register.put(new Registration(record)));
-    restore(table(RUNS, group), kept.register.runs::restore);
     var _ = kept.register.dropRevoked();
     kept.hadJoined =
         kept.register.find(station.identity.name()) != null
@@ -438,11 +435,6 @@ public final class Registrar implements Service {
         kept.savedJoinTimes = register.joinTimes.version();
         changed = true;
         tables.put(table(SINCE, register.group), register.joinTimes.records());
-      }
-      if (kept.savedRuns != register.runs.version()) {
-        kept.savedRuns = register.runs.version();
-        changed = true;
-        tables.put(table(RUNS, register.group), register.runs.records());
       }
       if (kept.savedVersion != register.version()) {
         kept.savedVersion = register.version();
