@@ -1100,6 +1100,9 @@ Their pages were written while they were open.
 - [B2775](bugs/B2775-a-record-steers-its-reader.md): an altered record steers its reader
 - [B2776](bugs/B2776-far-groups-shut-out-a-local-one.md): busy far groups shut out a local group's large publication
 - [B2748](bugs/B2748-a-pause-makes-a-message-overtake-its-own-feed.md): after a short pause, a message that was still on its way got `out_of_reach`
+- [B2777](bugs/B2777-will-loses-to-its-clients-own-value.md): a will loses to its client's own value
+- [B2778](bugs/B2778-send-overtakes-a-will-on-a-stalled-disk.md): a send overtakes a fired will as the disk stalls
+- [B2779](bugs/B2779-a-bridge-at-its-bound.md): a bridge at its bound of retained topics (open)
 - [B2850](bugs/B2850-leave-without-its-second-copy.md): a leave from a named group was undone, although it should have had a second copy
 - [B2851](bugs/B2851-session-gives-up-a-message-that-is-fetched-late.md): a stored session lost kept messages that its node fetched after a restart
 - [B2852](bugs/B2852-anothers-disk-blinds-assign.md): one field device's damaged store hid every instruction

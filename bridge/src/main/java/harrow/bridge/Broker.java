@@ -132,8 +132,27 @@ final class Broker {
 
   CompletableFuture<Verdict> publish(
       String clientId, Publication publication, Outgoing.Kind kind, Consumer<Verdict> answer) {
+    Consumer<Verdict> noteDoubt =
+        verdict -> {
+          if (!verdict.succeeded() && publication.retain() && kind != Outgoing.Kind.WILL) {
+            onValueInDoubt(clientId, publication.topic());
+          }
+        };
     return await(
-        clientId, publication, route(clientId, publication, kind, Optional.empty()), answer);
+        clientId,
+        publication,
+        route(clientId, publication, kind, Optional.empty()),
+        noteDoubt.andThen(answer));
+  }
+
+  /**
+   * The node may have stamped it at any time until now, and its client's will must still beat it.
+   */
+  private void onValueInDoubt(String clientId, String topic) {
+    if (connections.get(clientId) instanceof Connection connection) {
+      connection.postdateWill(topic);
+    }
+    wills.postdate(clientId, topic);
   }
 
   CompletableFuture<Verdict> publish(LastWill will) {

@@ -219,6 +219,13 @@ final class Connection extends SimpleChannelInboundHandler<MqttMessage> {
     }
   }
 
+  /** If its will is for that topic, that counts from now at the earliest. */
+  void postdateWill(String topic) {
+    if (will.filter(last -> last.publication().topic().equals(topic)).isPresent()) {
+      heardMs = broker.nowMs();
+    }
+  }
+
   private void dispatch(Accepted parts, MqttMessage message) {
     Session session = parts.session();
     heardMs = broker.nowMs();

@@ -111,6 +111,14 @@ final class Wills {
     }
   }
 
+  /** If that client's will is due on that topic, it counts from now. */
+  void postdate(String clientId, String topic) {
+    if (due.get(clientId) instanceof Due(LastWill will, long _, long atMs)
+        && will.publication().topic().equals(topic)) {
+      due.put(clientId, new Due(will, broker.nowMs(), atMs));
+    }
+  }
+
   void review(String clientId) {
     if (due.get(clientId) instanceof Due(LastWill will, long heardMs, long atMs)
         && atMs <= broker.nowMs()

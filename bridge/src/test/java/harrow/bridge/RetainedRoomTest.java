@@ -13,6 +13,7 @@ import harrow.client.Payload;
 import harrow.client.Stamp;
 import harrow.client.StoreEvent;
 import harrow.client.Value;
+import harrow.testing.OpenBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -76,6 +77,22 @@ class RetainedRoomTest {
     stored("g/1", "later");
     rig.pass(Mirror.LIVE_WITHIN_MS);
     assertThat(rig.connect(CONNECT_3 + subscribe("g/1"))).endsWith(hex("later"));
+  }
+
+  @Test
+  @OpenBug(id = "B2779", failsWith = "the second copy")
+  void whatItCannotHoldIsStillPassedOnOnlyOnce() {
+    start(directory);
+    rig.broker.on(new StoreEvent.CaughtUp("g"));
+    fill();
+    rig.connect(CONNECT_3 + subscribe("g/unheld"));
+    Payload text = new Payload.Text("1");
+    Value value = new Value("g", "g/unheld", new Stamp("9"), "b", false, text, Optional.empty());
+    rig.broker.on(new StoreEvent.Live(Rig.message(Rig.OTHER, text), value));
+    assertThat(rig.heard()).isNotEmpty();
+
+    rig.broker.on(new StoreEvent.Changed(value));
+    assertThat(rig.heard()).as("the second copy").isEmpty();
   }
 
   @Test

@@ -179,6 +179,22 @@ class WillsTest extends Rig {
     assertThat(sent.getLast().put().date()).hasValue(new Put.Date(7000, Optional.empty()));
   }
 
+  /** B2777. */
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void andOneOfItsClientsThatTheNodeHasLeftInDoubt(boolean diesFirst) {
+    claimed = CompletableFuture.completedFuture(Optional.of("the disk is not answering"));
+    say(WITH_WILL.replace(" 0e ", " 2e ") + packet("31", string("g") + hex("on")));
+    if (diesFirst) {
+      channel.close();
+    }
+    pass(9000);
+    sent.getFirst().outcome().complete(new Outcome.Refused("the request may yet take effect"));
+    channel.close();
+
+    assertThat(sent.getLast().put().date()).hasValue(new Put.Date(9000, Optional.empty()));
+  }
+
   @Test
   void aDelayedOneWaitsForItsDelay() {
     say(DELAYED);

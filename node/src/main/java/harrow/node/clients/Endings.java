@@ -158,7 +158,7 @@ final class Endings {
     reviewUs = Math.min(reviewUs, desk.nowUs() + RETRY_US);
   }
 
-  private void fireIfDiskHangs(Ending ending) {
+  void fireIfDiskHangs(Ending ending) {
     if (ending.atDisk && desk.isDiskOverdue()) {
       fireFromMemory(ending);
     }

@@ -247,6 +247,7 @@ final class GroupStore {
           @Override
           public boolean abandon(boolean started) {
             if (started) {
+              turn.onGivenUp.run();
               return false;
             }
             boolean held = wills.idOf(session, release.name()) != 0;

@@ -15,6 +15,9 @@ final class Turn {
   /** Whether the release is answered only after the store has fired its will. */
   boolean awaitsWill;
 
+  /** The release is about to leave its place unanswered, so the will must take that now. */
+  Runnable onGivenUp = () -> {};
+
   BooleanSupplier isVoid = () -> false;
   private @Nullable Send will;
 

@@ -175,6 +175,7 @@ final class Wills {
       // Answers come in order, so that of the firing is the next.
       turn.awaitsWill = true;
       ending.turn = turn;
+      turn.onGivenUp = () -> endings.fireIfDiskHangs(ending);
     }
   }
 

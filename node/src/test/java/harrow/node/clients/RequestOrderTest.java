@@ -134,6 +134,24 @@ class RequestOrderTest extends AskedPair {
     assertThat(heardBy(bo)).containsExactly("off", "on");
   }
 
+  /** B2778. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 300, 600})
+  void norIsItPassedWhenItsDiskIsFoundToHang(int hangsForMs) throws BadRequest {
+    ask("claim", "'op':'claim','name':'pump','text':'off'");
+    net.runFor(SECOND);
+
+    anasDisk.hangs = true;
+    ask("put", "'op':'put','key':'k','text':'lost'");
+    net.runFor(hangsForMs * MS);
+    ask("first", "'op':'send','text':'last words'");
+    ask("release", "'op':'release','name':'pump','fire':true");
+    ask("send", "'op':'send','text':'on'");
+    net.runFor(9 * SECOND);
+
+    assertThat(heardBy(bo)).containsExactly("last words", "off", "on");
+  }
+
   /** Every request's text is its number, so whatever a member first hears must rise. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4})
