@@ -27,9 +27,10 @@ The tests play none of those three, and no brief messages. They need a clock and
 
 ## Runs
 
-With the native program of a7c5580a, twelve nodes on three busy cores:
+Each had twelve nodes on three busy cores. The rules found no bug.
 
 | run | result |
 | --- | --- |
-| Seed 28302: 230 s of storms, crashes and the three new faults, and 20,011 sends | No rule was broken. The last kept message came 2 s into the calm. |
-| The tests' tour, thirteen times | No rule was broken. |
+| Seed 28302, native, at a7c5580a: 230 s of storms, crashes and the three new faults, and 20,011 sends | No rule was broken. The last kept message came 2 s into the calm. |
+| Seed 28303, native, after the store's later mends: 240 s of the same, and 25,503 sends | No rule was broken. |
+| The tests' tour, thirteen times native and five times on the JVM | No rule was broken. |
