@@ -29,4 +29,21 @@ The wait p99 in seconds, simulated, one run for each seed. Each row includes tho
 
 **Left.** Three of eight seeds still wait 6 to 7 s, where the same links without NAT give under 3. In the seed that was traced, roots sat on the thinnest uplinks, and the jitter of two legs passed for a queue.
 
-**Test.** `RelayTest.shortOutagesOfTheLegToTheRelaysDrawNoSearchByEachLink` and `norDoTheyPassForCongestion`.
+**A second attempt** found it worse than that. On five fresh seeds the p99 was 3.5, 16.2, 11.6, 4.9 and 10.2 s, and the three bad ones were as bad at `a7c5580a`. Nearly all the long waits are the busiest group's, in the first 20 s. Traces showed three things:
+
+- A van that has met no congestion claims more than its uplink carries, and is given all thirteen copies of a batch. Its errands then take 3 s.
+- Every root picks the same few couriers, since the others never get to show their rates.
+- The way by a courier and two relays takes nearly the whole horizon (O8), so the limit grows slowly, and falls for other groups' queues.
+
+| the p99 of the first 20 s; one run for each seed | 2 | 4 | 5 | 6 |
+| --- | --- | --- | --- | --- |
+| as it is | 8.7 | 6.0 | 16.2 | 3.6 |
+| a courier is believed only as far as it has carried | 9.0 | 7.0 | 11.7 | 3.9 |
+| a courier with a second's queue hands its errands back | 8.6 | 6.0 | 15.6 | 3.9 |
+| a courier whose errand holds up most of its receivers counts as busy for as long as it is late | 6.3 | 5.7 | 12.8 | 3.4 |
+| the same, for twice as long | 5.4 | 9.3 | 9.8 | 3.2 |
+| and 50 ms more jitter is allowed on a relayed path | 6.9 | 6.6 | 10.2 | 3.3 |
+
+The last but one gave 10.9, 8.7 and 7.7 s on the three bad seeds. None comes near 5 s, and each would change every thin uplink, so none was kept.
+
+**Tests.** The trial `busy-behind-relays` is expected to break its bar. `RelayTest.shortOutagesOfTheLegToTheRelaysDrawNoSearchByEachLink` and `norDoTheyPassForCongestion`.

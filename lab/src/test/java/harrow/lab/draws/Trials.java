@@ -103,6 +103,7 @@ final class Trials {
         file("busy-root", 1, WAIT_P99.atMost(1000)),
         file("blinking-dishes-small", 1, CATCH_UP_MAX.atMost(30_000)),
         file("behind-nats", 0.1, WAIT_P99.atMost(1500)),
+        file("busy-behind-relays", 1).expectedToBreak("B2181", WAIT_P99.atMost(5000)),
         file("first-split", 1),
         file("satellite", 1),
         file("rough-links", 1),
