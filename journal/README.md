@@ -1103,6 +1103,7 @@ Their pages were written while they were open.
 - [B2777](bugs/B2777-will-loses-to-its-clients-own-value.md): a will loses to its client's own value
 - [B2778](bugs/B2778-send-overtakes-a-will-on-a-stalled-disk.md): a send overtakes a fired will as the disk stalls
 - [B2779](bugs/B2779-a-bridge-at-its-bound.md): a bridge at its bound of retained topics (open)
+- [B2807](bugs/B2807-urgent-waits-its-turn.md): an urgent send waits its turn among many flooded groups
 - [B2850](bugs/B2850-leave-without-its-second-copy.md): a leave from a named group was undone, although it should have had a second copy
 - [B2851](bugs/B2851-session-gives-up-a-message-that-is-fetched-late.md): a stored session lost kept messages that its node fetched after a restart
 - [B2852](bugs/B2852-anothers-disk-blinds-assign.md): one field device's damaged store hid every instruction

@@ -10,6 +10,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import harrow.protocol.api.Event;
 import harrow.protocol.api.Payload;
+import harrow.protocol.api.Priority;
+import harrow.protocol.api.Result;
 import harrow.protocol.api.Send;
 import harrow.protocol.network.Node;
 import harrow.testing.OpenBug;
@@ -89,6 +91,26 @@ class FloodInManyGroupsTest {
     assertThat(Collections.max(delivered.values()))
         .as("the most of %s", delivered)
         .isLessThan(2 * Collections.min(delivered.values()));
+  }
+
+  @Test
+  @OpenBug(id = "B2807", failsWith = "the outcome of an urgent send")
+  void anUrgentSendInAQuietOneDoesNotWaitItsTurn() {
+    String quiet = groups.getFirst();
+    flooded = groups.subList(1, groups.size());
+    floodFor(10 * SECOND);
+
+    for (Machine sender : members) {
+      long token = ++sends;
+      Send send = new Send(token, 2, MESSAGE, 30_000, 0, Priority.URGENT, "");
+      sender.engine().send(sender.clockUs(), quiet, send);
+      floodFor(3 * SECOND);
+
+      assertThat(sender.all(Event.Outcome.class).stream().filter(each -> each.token() == token))
+          .as("the outcome of an urgent send")
+          .singleElement()
+          .matches(outcome -> outcome.result() instanceof Result.Stable);
+    }
   }
 
   private boolean haveOneKey() {
