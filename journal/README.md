@@ -314,7 +314,7 @@ The reports of the large runs are in [results/](results).
 - [B2533](bugs/B2533-address-taken-for-a-ditto-mark.md): a roster was refused for an address of two lines
 - [B2534](bugs/B2534-later-deputy-signs-a-revoked-key.md): a deputy signed a revoked key under a new name
 - [B2552](bugs/B2552-rejoin-takes-a-revoked-device-in.md): a node that left and joined again let a revoked device in
-- [B2553](bugs/B2553-urgent-is-refused-for-another-groups-flood.md): urgent sends were refused for another group's normal flood
+- [B2553](bugs/B2553-urgent-is-refused-for-another-groups-flood.md): urgent sends are refused for another group's normal flood
 - [B2560](bugs/B2560-leave-is-unconfirmed-long-after-a-fade.md): long after a harmless fade, a leave took 5 s and was not confirmed
 - [B2562](bugs/B2562-caught-up-beside-a-damaged-store.md): beside a damaged store, a member was told that it had caught up while it lacked values
 

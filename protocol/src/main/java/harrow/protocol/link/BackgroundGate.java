@@ -2,7 +2,6 @@ package harrow.protocol.link;
 
 import static harrow.protocol.station.Agenda.NEVER;
 
-import harrow.protocol.api.Priority;
 import harrow.protocol.congestion.Budget;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Promised;
@@ -77,13 +76,12 @@ final class BackgroundGate {
   }
 
   private boolean hasSpare(Background kind, @Nullable String group) {
-    boolean isClaimed = flow.isClaimedOver(Priority.BULK, group);
     return flow.room(group, false) > 0
         && switch (kind) {
           case CREDENTIALS -> true;
           case SENDS -> false;
-          case REGISTER -> !isClaimed && (!link.isFar() || uplink.budget.hasSpare());
-          case STORE -> !isClaimed && !(link.isFar() && uplink.budget.isFull());
+          case REGISTER -> !flow.isClaimed() && (!link.isFar() || uplink.budget.hasSpare());
+          case STORE -> !flow.isClaimed() && !(link.isFar() && uplink.budget.isFull());
         };
   }
 

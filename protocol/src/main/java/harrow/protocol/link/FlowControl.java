@@ -3,7 +3,6 @@ package harrow.protocol.link;
 import static harrow.protocol.station.Agenda.LONG_AGO;
 
 import harrow.protocol.api.Payload;
-import harrow.protocol.api.Priority;
 import harrow.protocol.path.PathEstimator;
 import harrow.protocol.station.Agenda;
 import harrow.protocol.station.Promised;
@@ -20,6 +19,9 @@ final class FlowControl {
   /** More than the others leave queued: the stock, and a batch that ends in a long piece. */
   private static final int URGENT_BYTES = 5 * STOCK_BYTES;
 
+  /** Who still waits renews a claim at every poll, and even a busy node polls as often as this. */
+  private static final long CLAIM_US = Promised.FADE_US / 5;
+
   /** A second of the thinnest uplink. A measured rate would not do: a peer can inflate it. */
   private static final long FAR_CONTROL_BYTES = Promised.LEAST_UPLINK_RATE;
 
@@ -28,9 +30,9 @@ final class FlowControl {
   private final Uplink uplink;
   private final Path path;
   private final Sender sender;
-  private final Claims claims = new Claims();
 
   private long overrunUs = LONG_AGO;
+  private long claimedUs = LONG_AGO;
 
   /** Whether other messages have been queued since the last that had a deadline. */
   private boolean hurriedsTurn;
@@ -87,18 +89,18 @@ final class FlowControl {
         && (room(group, hurried) > 0 || link.stream().messagesOut.queuedBytes() < URGENT_BYTES);
   }
 
-  void claimRoom(Priority priority, @Nullable String group) {
+  void claimRoom(@Nullable String group) {
     if (room(group, false) == 0 && deferredBytes(group) == 0) {
-      claims.add(agenda.nowUs(), priority, group);
+      claimedUs = agenda.nowUs();
       if (link.isFar() && uplink.budget.room() <= 0) {
-        uplink.claims.add(agenda.nowUs(), priority, group);
+        uplink.claimedUs = claimedUs;
       }
     }
   }
 
-  boolean isClaimedOver(Priority priority, @Nullable String group) {
-    return claims.outrank(agenda.nowUs(), priority, group)
-        || (link.isFar() && uplink.claims.outrank(agenda.nowUs(), priority, group));
+  boolean isClaimed() {
+    long lastUs = link.isFar() ? Math.max(claimedUs, uplink.claimedUs) : claimedUs;
+    return agenda.nowUs() - lastUs < CLAIM_US;
   }
 
   boolean isFlooded(@Nullable String group) {

@@ -4,7 +4,6 @@ import static harrow.protocol.station.Agenda.LONG_AGO;
 
 import harrow.crypto.Credential;
 import harrow.protocol.api.Address;
-import harrow.protocol.api.Priority;
 import harrow.protocol.api.Protocol;
 import harrow.protocol.api.Status;
 import harrow.protocol.session.Debt;
@@ -185,14 +184,14 @@ public final class Link implements Channel {
     background.onSent(kind, bytes);
   }
 
-  /** O14: messages of that priority, which is above bulk, are waiting for room on it. */
-  public void claimRoom(Priority priority) {
-    flow.claimRoom(priority, links.actingFor);
+  /** O14: something that ranks above bulk waits, for this link or for the uplink, if it is full. */
+  public void claimRoom() {
+    flow.claimRoom(links.actingFor);
   }
 
-  /** Whether no more of that priority should be added, for the sake of a higher one that waits. */
-  public boolean isClaimedOver(Priority priority) {
-    return flow.isClaimedOver(priority, links.actingFor);
+  /** Whether the bulk of every group must leave the room that there is to such a claim. */
+  public boolean isClaimed() {
+    return flow.isClaimed();
   }
 
   @Override

@@ -69,7 +69,8 @@ final class Uplink {
   private boolean cutOff;
   private boolean blackout;
 
-  final Claims claims = new Claims();
+  /** When something that ranks above bulk last waited for the budget (O14). */
+  long claimedUs = Agenda.LONG_AGO;
 
   /** When a long path last turned short (D5). */
   long shortenedUs = Agenda.LONG_AGO;

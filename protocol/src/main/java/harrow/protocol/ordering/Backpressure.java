@@ -1,6 +1,5 @@
 package harrow.protocol.ordering;
 
-import harrow.protocol.api.Priority;
 import harrow.protocol.link.Background;
 import harrow.protocol.link.Link;
 import harrow.protocol.link.Links;
@@ -66,15 +65,14 @@ record Backpressure(Links links, Spreader spreader, Followers followers) {
         && !spreader.isUplinkAmple();
   }
 
-  /** Whether that priority must leave the room that there is to something that ranks above it. */
-  boolean isClaimedOver(Priority priority) {
-    return followers.anyLink(link -> link.isClaimedOver(priority));
+  /** Whether bulk must leave the room that there is to something that ranks above it. */
+  boolean isClaimed() {
+    return followers.anyLink(Link::isClaimed);
   }
 
-  /** L21: whether each link that is claimed lets it have its least share just now. */
-  boolean hasShare(Priority priority) {
-    return !followers.anyLink(
-        link -> link.isClaimedOver(priority) && !link.hasRoomFor(Background.SENDS));
+  /** L21: whether each link that is claimed lets bulk have its least share just now. */
+  boolean hasShare() {
+    return !followers.anyLink(link -> link.isClaimed() && !link.hasRoomFor(Background.SENDS));
   }
 
   void onShareUsed(int weight) {
@@ -85,7 +83,7 @@ record Backpressure(Links links, Spreader spreader, Followers followers) {
     return links.carriesRollCall();
   }
 
-  void claimRoom(Priority priority) {
-    followers.all().forEach(follower -> follower.link.claimRoom(priority));
+  void claimRoom() {
+    followers.all().forEach(follower -> follower.link.claimRoom());
   }
 }

@@ -185,7 +185,7 @@ final class Flow {
     boolean linksAreFull = appetite <= 0;
     window.measure(spanUs);
     appetite = Math.min(appetite, window.room());
-    boolean yields = mustYield(numbering.priorities.highest());
+    boolean yields = !numbering.hasMoreThanBulk() && (backpressure.isClaimed() || mayDelayAKey());
     boolean drawsOnShare = yields && isOwedAShare(numbering);
     if (yields) {
       // Any appetite is enough for one entry.
@@ -209,10 +209,8 @@ final class Flow {
       if (yields || linksAreFull) {
         standstill.onSlowed(station.nowUs());
       }
-      if (!yields
-          && numbering.priorities.highest() instanceof Priority left
-          && left != Priority.BULK) {
-        backpressure.claimRoom(left);
+      if (numbering.hasMoreThanBulk()) {
+        backpressure.claimRoom();
       }
     }
     if (log.carried() > before) {
@@ -235,18 +233,11 @@ final class Flow {
     return shortfall.limit(sequencer.waitingWeight());
   }
 
-  /** O14: whether the highest priority that waits here, if any does, must let others go first. */
-  private boolean mustYield(@Nullable Priority highest) {
-    return highest == null || highest == Priority.BULK
-        ? backpressure.isClaimedOver(Priority.BULK) || mayDelayAKey()
-        : backpressure.isClaimedOver(highest);
-  }
-
   private boolean isOwedAShare(Sequencer sequencer) {
-    return sequencer.priorities.highest() instanceof Priority highest
+    return sequencer.priorities.highest() != null
         && sequencer.priorities.isKeptOut()
         && !mayDelayAKey()
-        && backpressure.hasShare(highest);
+        && backpressure.hasShare();
   }
 
   private boolean mayDelayAKey() {

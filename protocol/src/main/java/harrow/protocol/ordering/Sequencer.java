@@ -120,6 +120,16 @@ final class Sequencer {
     return weights.getOrDefault(Priority.URGENT, 0) > 0;
   }
 
+  /** Whether a message that ranks above bulk is ready to be numbered. */
+  boolean hasMoreThanBulk() {
+    for (Map.Entry<Priority, ArrayDeque<Integer>> each : turns.entrySet()) {
+      if (each.getKey() != Priority.BULK && !each.getValue().isEmpty()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /**
    * Numbers what there is room for, and returns whether more is waiting.
    *

@@ -208,7 +208,7 @@ final class Spreader {
     for (Follower follower : followers.all()) {
       behind |= follower.sent < end;
       if (lacksMoreThanBulk(follower)) {
-        follower.link.claimRoom(Priority.NORMAL);
+        follower.link.claimRoom();
       }
       tell(follower);
       if (follower.acknowledged() < follower.sent) {

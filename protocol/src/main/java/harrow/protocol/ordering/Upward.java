@@ -53,7 +53,7 @@ final class Upward {
         priorities.onRoom();
       } else if (!(priorities.isKeptOut() && parent.hasRoomFor(Background.SENDS))) {
         if (highest != Priority.BULK) {
-          parent.claimRoom(highest);
+          parent.claimRoom();
         }
         break;
       }
@@ -90,7 +90,8 @@ final class Upward {
   private static boolean hasRoom(Link link, Priority priority, boolean hurried) {
     return switch (priority) {
       case URGENT -> link.hasRoomForUrgent(hurried);
-      case NORMAL, BULK -> link.room(hurried) > 0 && !link.isClaimedOver(priority);
+      case NORMAL -> link.room(hurried) > 0;
+      case BULK -> link.room(hurried) > 0 && !link.isClaimed();
     };
   }
 

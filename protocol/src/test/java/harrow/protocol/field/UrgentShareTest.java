@@ -11,6 +11,7 @@ import harrow.protocol.api.Payload;
 import harrow.protocol.api.Priority;
 import harrow.protocol.api.Result;
 import harrow.protocol.api.Send;
+import harrow.testing.OpenBug;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -32,6 +33,7 @@ class UrgentShareTest {
   }
 
   @Test
+  @OpenBug(id = "B2553", failsWith = "urgent sends that were refused")
   void norForOneInAnother() {
     assertNoneIsRefusedForAFloodIn(OTHER);
   }

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import harrow.crypto.CertificateAuthority;
 import harrow.crypto.Entropy;
 import harrow.protocol.api.Address;
-import harrow.protocol.api.Priority;
 import harrow.protocol.network.Endpoint;
 import harrow.protocol.network.Network;
 import harrow.protocol.station.Contact;
@@ -50,7 +49,7 @@ class BackgroundGateTest {
       while (link.room() > 0) {
         link.send(frame(1), Urgency.MESSAGES);
       }
-      link.claimRoom(Priority.NORMAL);
+      link.claimRoom();
       while (link.hasRoomFor(kind)) {
         link.send(frame(2), Urgency.BULK);
         link.onSent(kind, FRAME_BYTES);
