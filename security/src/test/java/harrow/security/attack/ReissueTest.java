@@ -16,7 +16,6 @@ import harrow.protocol.station.Promised;
 import harrow.security.mesh.Host;
 import harrow.security.mesh.Implant;
 import harrow.security.mesh.Mesh;
-import harrow.testing.OpenBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -154,7 +153,6 @@ class ReissueTest {
 
   /** Each side has a device under that name, and the revoked one falls silent as they meet. */
   @Test
-  @OpenBug(id = "B2880", failsWith = "the time that the heal took")
   void aRevokedNamesakeThatFallsSilentDelaysNoHeal() {
     Host bo = mesh.start(mesh.enrol("bo", GROUP), "").join(GROUP);
     Host lost = mesh.start(mesh.enrol("ben", GROUP), "").join(GROUP);
