@@ -11,6 +11,7 @@ import harrow.store.Held;
 import harrow.store.RecordKind;
 import harrow.store.Replica;
 import harrow.store.SignedRecord;
+import harrow.testing.OpenBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -275,6 +276,18 @@ class WithheldValuesTest {
     camp.link(away, later);
     camp.runFor(20 * SECOND);
     camp.link(hq, away);
+    assertNoLeak(away, later);
+  }
+
+  /** All three are in the newcomer's first view, and it is the only way between the other two. */
+  @Test
+  @OpenBug(id = "B2551", failsWith = "pieces with a secret")
+  void norOneThatCatchesUpThroughTheNewcomer() {
+    Node away = missAClearing(true);
+    Node later = arrive("later", away);
+    hq.hasKnown("later", 0);
+    camp.nextView();
+    camp.link(hq, later);
     assertNoLeak(away, later);
   }
 
