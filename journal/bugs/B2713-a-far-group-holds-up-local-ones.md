@@ -14,4 +14,4 @@ The first form went by the tree's span, and changed nothing: a joiner's parent h
 
 **Cost.** A crowded site that also has a far group gives that group less of its processor.
 
-**Test.** `ColdGatewayTest`. Its first local delivery took 1.7 s with a far group.
+**Test.** `ColdGatewayTest`. Its first local delivery took 1.7 s with a far group. In the tester's script the local groups' sends now wait 0.2 s in the median restart.

@@ -8,4 +8,6 @@
 
 **Test.** `FarRestartTest.noneOfASiteThatStartsOneByOneWaitsTooLongForTheRest`. An earlier simulation had shown no fault. This one gives each device the first of every site as its peers, as the tester did. The first to start waited up to 14.2 s, and still 10.2 to 10.7 s with [the new deadline](../one-deadline-for-silent-peers.md) alone.
 
+With the native program the tester's script now gives 8.5 s at most.
+
 **What is left.** On the JVM, on three busy cores, the tester's script still gave 10.5 and 12.0 s, against 10.7 and 12.2 s before. It starts each device only when the last one answers, so they were further apart there.
