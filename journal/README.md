@@ -1109,6 +1109,7 @@ Their pages were written while they were open.
 - [B2852](bugs/B2852-anothers-disk-blinds-assign.md): one field device's damaged store hid every instruction
 - [B2853](bugs/B2853-generation-used-twice.md): a restored authority stranded a device in a group that it took away
 - [B2854](bugs/B2854-done-of-a-leave-that-was-not-signed.md): `assign` said "done" of a leave that the device could not sign
+- [B2855](bugs/B2855-a-brief-contact-spends-the-wait.md): a revoked device's own brief contact spends the wait that should keep it out (open)
 - [B2860](bugs/B2860-stray-quote-swallows-rows.md): a stray quotation mark and a later one swallowed a roster's rows
 - [B2861](bugs/B2861-total-is-enrolled.md): a row of totals was enrolled as a device
 - [B2862](bugs/B2862-name-becomes-a-date.md): a spreadsheet made a date of a device's name

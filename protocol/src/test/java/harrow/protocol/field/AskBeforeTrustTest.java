@@ -21,6 +21,7 @@ import harrow.protocol.frame.TreeFrame.Need;
 import harrow.protocol.frame.TreeFrame.Report;
 import harrow.protocol.station.Promised;
 import harrow.protocol.wire.Reader;
+import harrow.testing.OpenBug;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -288,6 +289,24 @@ class AskBeforeTrustTest {
 
     assertThat(withoutKeyMs).isLessThan(100);
     field.awaitView(0, List.of(ana, ben, joiner));
+  }
+
+  /** His first contact lets nobody in, and is over before the second begins. */
+  @Test
+  @OpenBug(id = "B2855", failsWith = "views with ben")
+  void hisOwnBriefContactDoesNotSpendTheWait() {
+    Machine cho = field.add("cho", "camp");
+    form(List.of(cho));
+    field.cut((one, _) -> one == cho);
+    revokeBen();
+    field.cut((one, other) -> one == ana && other == cho);
+    field.await(Promised.HEAL_US, "ben hears cho", () -> answersBen(cho));
+    field.run(1500 * MS);
+    field.cut((one, _) -> one == cho);
+    field.run(4 * SECOND);
+    assertThat(cho.view(GROUP).members()).hasSize(1);
+
+    meetBenFirst(List.of(cho), 3 * SECOND);
   }
 
   @Test
