@@ -17,6 +17,8 @@ Its ideas, written anew as twelve new rules: `keys_replace`, and those in `follo
 
 Not taken over: files, visitors, resignations and a revoked author among the kept messages, values' conflicts, and a will's place among its client's sends. [The store's hunt](hunt.md) has most of those, on simulated nodes.
 
+A second reader found that the merge had eased older rules. A `log` could list a message twice, and a send that got no `saved` could stand anywhere in it. Both are judged again, and have planted faults.
+
 ## New faults
 
 `full_uplinks` narrows every uplink to 4 Mbit/s and floods it through a split and a crash. `faulty_disks` fills one disk, fails the syncs of a second and hangs those of a third, and then overwrites 64 bytes of a fourth. `wrong_clocks` sets three wall clocks off by up to 400 days, at a start and again while they run. A run ends with three calm minutes, and the report says how long into them the last kept message came.

@@ -4,20 +4,26 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 from .history import Entry, History, Violation
-from .orders import Orders
+from .orders import Order, Orders
 
 # The gaps after which a message may still come.
 HOLES = ("out_of_reach", "may_have_belonged", "damaged")
 
 
 def kept_comes_once(history: History, seen: Counter[str]) -> Iterator[Violation]:
-    """For each disk of its node, however often it reconnects, and under whichever id a token's copy has."""
+    """For each disk of its node, however often it reconnects, and under whichever id a token's copy has. So in a `log`."""
     for _, following in history.orders.followings():
         first: dict[str, Entry] = {}
         for told in (each for each in following if each.event == "logged"):
             seen["messages followed"] += 1
             if first.setdefault(told.id, told) is not told:
                 yield Violation("a kept message was told twice", [first[told.id].line, told.line])
+    for session in history.orders.sessions.values():
+        listed: dict[str, Entry] = {}
+        for held in (each for each in session.lines if each.event == "logged" and each.ref == "log"):
+            seen["messages listed"] += 1
+            if listed.setdefault(held.id, held) is not held:
+                yield Violation("a kept message was listed twice", [listed[held.id].line, held.line])
 
 
 def followers_skip_nothing(history: History, seen: Counter[str]) -> Iterator[Violation]:
@@ -62,12 +68,16 @@ def may_hide_the_order(orders: Orders, reader: str, send: Entry) -> bool:
 
 def disorder_in(orders: Orders, log: list[Entry]) -> Iterator[Violation]:
     """A log goes by the authors' clocks, which only a lost disk can set back."""
-    latest: dict[str, Entry] = {}
+    listed: dict[str, list[Entry]] = defaultdict(list)
     for held in log:
         order = orders.by_label[held.id]
-        if before := latest.get(order.author):
-            other = orders.by_label[before.id]
-            was_set_back = order.author in orders.misdated and orders.has_lost_disk(order.author, order.send.line)
-            if order.precedes(other) and not was_set_back:
-                yield Violation("a log is out of its author's order", [before.line, held.line])
-        latest[order.author] = held
+        was_set_back = order.author in orders.misdated and orders.has_lost_disk(order.author, order.send.line)
+        later = next((each for each in listed[order.author] if is_earlier(order, orders.by_label[each.id])), None)
+        if later and not was_set_back:
+            yield Violation("a log is out of its author's order", [later.line, held.line])
+        listed[order.author].append(held)
+
+
+def is_earlier(order: Order, other: Order) -> bool:
+    """One that was sent only once has the place of that send, even if no `saved` came."""
+    return order.precedes(other) or (len(order.attempts) == 1 and order.send.line < other.send.line)

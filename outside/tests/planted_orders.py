@@ -1,5 +1,7 @@
 """Faults that are planted among the sound record's kept messages, and the like edits that the promises allow."""
 
+import copy
+
 from .doctoring import change, delay, drop, find, repeat
 
 
@@ -9,6 +11,10 @@ def add(at, kind, **fields):
 
 def give_to(client, tag):
     return lambda lines: find(lines, tag).update(client=client, node=client[0])
+
+
+def twice(tag):
+    return lambda lines: lines.append(copy.deepcopy(find(lines, tag)) | {"tag": None})
 
 
 def hole(at, reason="out_of_reach"):
@@ -39,6 +45,7 @@ DOCTORED = {
     "a receipt from the dead": ("receipts_are_true", "while it was dead", change("receipts o1", stored=["a", "c"])),
     "a receipt without the message": ("receipts_are_true", "does not hold", drop("log o1 a.auditor")),
     "an order followed twice": ("kept_comes_once", "twice", repeat("follow o1 c.follower2", 86)),
+    "an order listed twice": ("kept_comes_once", "listed twice", twice("log o1 c.auditor")),
     "both copies of a token followed": ("kept_comes_once", "twice", repeat("follow t2 a.follower", 86, kept_id="c.9")),
     "an order that a cursor skipped": ("followers_skip_nothing", "follower of c", drop("follow o1 c.follower2")),
     "an order that a new follower lacks": ("followers_skip_nothing", "auditor of c", drop("follow o1 c.auditor")),
@@ -52,6 +59,10 @@ DOCTORED = {
         *(delay(1, "follow o1 a.follower"), change("follow o1 a.follower", unordered=True)),
     ),
     "a log out of order": ("authors_order", "a log is", delay(0.0015, "log o1 c.auditor")),
+    "a log out of order, with no `saved`": (
+        *("authors_order", "a log is"),
+        *(delay(0.0015, "log o2 c.auditor"), drop("saved o2")),
+    ),
     "an order that is not told again": ("told_until_acknowledged", "consumer of c", drop("kept o1 c.consumer2")),
     "an order that a new consumer lacks": ("told_until_acknowledged", "auditor of c", drop("kept o1 c.auditor")),
     "an order consumed twice": ("consumers_hear_once", "one connection", repeat("kept o1 c.consumer2", 88)),
