@@ -1,6 +1,8 @@
 package harrow.lab.draws;
 
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -100,8 +102,11 @@ final class Gate {
     if (harm.isEmpty() && doubtful && draws.size() < most) {
       return look(trial, baseline, draws, Math.min(3 * draws.size(), most));
     }
-    Comparison first =
-        new Comparison(baseline.latest().runs(), draws.subList(0, firstRuns(trial, baseline)));
+    var best =
+        Collections.min(
+            baseline.samples(),
+            Comparator.comparingDouble(each -> (double) each.failures() / each.runs().size()));
+    Comparison first = new Comparison(best.runs(), draws.subList(0, firstRuns(trial, baseline)));
     return CompletableFuture.completedFuture(
         new Ruling(trial, first.failures(), all.getLast().failures(), harm.or(() -> outOfDate)));
   }
@@ -191,7 +196,8 @@ final class Gate {
    * trial gets more, unless it is clean: each further run of that one is a chance of a false alarm.
    */
   private static int firstRuns(Trial trial, Baseline baseline) {
-    boolean often = 20 * baseline.latest().failures() > baseline.latest().runs().size();
+    boolean often =
+        baseline.samples().stream().anyMatch(each -> 20 * each.failures() > each.runs().size());
     int least = often ? 10 : Math.clamp(FIRST_MS / baseline.runMs(), 1, 2);
     int cheap = baseline.isClean() ? 0 : Math.clamp(CHEAP_MS / baseline.runMs(), 0, 54);
     return Math.max(trial.seeds(), Math.max(least, cheap));

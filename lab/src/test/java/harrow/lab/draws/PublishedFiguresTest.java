@@ -6,6 +6,7 @@ import harrow.testing.OpenBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
@@ -17,10 +18,16 @@ class PublishedFiguresTest {
   @Test
   @OpenBug(id = "B78", failsWith = "commits that were measured")
   void allAreOfOneVersionOrOfTheOneThatItIsComparedWith() throws IOException {
-    String manual = Files.readString(Path.of("../docs/performance.md"));
+    assertThat(commits()).as("commits that were measured").hasSizeBetween(1, 2);
+  }
 
-    assertThat(COMMIT.matcher(manual).results().map(MatchResult::group).distinct())
-        .as("commits that were measured")
-        .hasSizeBetween(1, 2);
+  @Test
+  void andNoneIsOfAFourth() throws IOException {
+    assertThat(commits()).hasSizeBetween(1, 3);
+  }
+
+  private static List<String> commits() throws IOException {
+    String manual = Files.readString(Path.of("../docs/performance.md"));
+    return COMMIT.matcher(manual).results().map(MatchResult::group).distinct().toList();
   }
 }
