@@ -12,3 +12,5 @@ A call that went out before that last vetting had ended would save about 1.8 s t
 **Fix.** With [one deadline](../one-deadline-for-silent-peers.md) nine draws of sixteen took 8.3 s, and the rest 15 to 17. In those, two pairs merged first. The middle two had heard each other all along, but `Scout` ignored an answer while another merge was on its way. It now greets that member too, and 24 draws took 8.2 to 9.95 s.
 
 **Test.** `LineTest.soDoFourInALine`.
+
+**Still open.** A model tester of the fix ran lines on the native program. Eight at 200 ms were late in 5 of 24 heals, by up to 2.4 s, where before all of five were, by up to 10 s. Five at 600 ms were late in 3 of 7, and took up to 17 s. Each late heal had partial views first, and a second merge. That is not traced, and has no test.
