@@ -17,7 +17,7 @@ Its ideas, written anew as twelve new rules: `keys_replace`, and those in `follo
 
 Not taken over: files, visitors, resignations and a revoked author among the kept messages, values' conflicts, and a will's place among its client's sends. [The store's hunt](hunt.md) has most of those, on simulated nodes.
 
-A second reader found that the merge had eased older rules. A `log` could list a message twice, and a send that got no `saved` could stand anywhere in it. Both are judged again, and have planted faults.
+A second reader found that the merge had eased older rules. A `log` could list a message twice, and a send that got no `saved` could stand anywhere in it. Both are judged again, and have planted faults. So is a plain `join`, which no program made any more: each node now has a listener.
 
 ## New faults
 

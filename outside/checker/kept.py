@@ -31,13 +31,17 @@ def kept_is_genuine(history: History, seen: Counter[str]) -> Iterator[Violation]
 
 
 def kept_is_not_lost(history: History, seen: Counter[str]) -> Iterator[Violation]:
-    """After the calm each is held wherever it is owed, unless every disk that had it was lost."""
+    """After the calm each is held, and told to a plain `join`, wherever it is owed, unless all its disks were lost."""
     orders = history.orders
+    told: dict[str, set[str]] = defaultdict(set)
+    for node, sessions in orders.programs("listener"):
+        told[node] = {each.id for session in sessions for each in session.lines if each.event in TELLINGS}
     for label, order in orders.by_label.items():
         if order.stands and orders.survives(order):
             seen["deliveries owed"] += len(order.owed)
-            if lacking := sorted(node for node in order.owed if label not in orders.logs[node]):
-                yield Violation(f"a kept message never reached the log of {', '.join(lacking)}", [order.send.line])
+            for where, had in (("log", orders.logs), ("joined client", told)):
+                if lacking := ", ".join(sorted(node for node in order.owed if label not in had[node])):
+                    yield Violation(f"a kept message never reached the {where} of {lacking}", [order.send.line])
     followers = (each for each in orders.sessions.values() if each.role == "follower")
     last = max((each.t for session in followers for each in session.lines if each.event == "logged"), default=0)
     if orders.calm:

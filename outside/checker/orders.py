@@ -15,7 +15,7 @@ LASTING_S = 3600
 
 @dataclass(eq=False)
 class Session:
-    """One connection of an author, a follower, a consumer or the auditor that comes last."""
+    """One connection of an author, a listener, a follower, a consumer or the auditor that comes last."""
 
     node: str
     role: str

@@ -7,7 +7,7 @@ from pathlib import Path
 from random import Random
 from typing import Any
 
-from .programs import Auditor, Author, Consumer, Follower
+from .programs import Auditor, Author, Consumer, Follower, Listener
 from .record import MARK, Record
 
 SENDS_PER_S = 6
@@ -25,10 +25,11 @@ class Post:
         self.follower = Follower(record, node, socket, Random(random.random()))
         self.consumer = Consumer(record, node, socket, Random(random.random()))
         self.auditor = Auditor(record, node, socket, random)
-        self.programs = (self.author, self.follower, self.consumer)
+        self.listener = Listener(record, node, socket, random)
+        self.programs = (self.author, self.listener, self.follower, self.consumer)
 
     def has(self, label: str) -> bool:
-        return label in self.follower.told and self.consumer.has(label)
+        return label in self.listener.told and label in self.follower.told and self.consumer.has(label)
 
 
 class Orders:

@@ -99,6 +99,24 @@ class Author(Program):
                 self.open_sends.pop(event["ref"], None)
 
 
+class Listener(Program):
+    """It joins with no consumer, stays, and takes the late messages."""
+
+    role = "listener"
+
+    def __init__(self, record: Record, node: str, socket: Path, random: Random) -> None:
+        super().__init__(record, node, socket, random)
+        self.told: set[str] = set()  # labels
+
+    async def _work(self, session: Session) -> None:
+        self.request("join")
+        await self._stay(session)
+
+    def _hear(self, event: Event) -> None:
+        if event["event"] in TELLINGS:
+            self.told.add(event["id"])
+
+
 class Follower(Program):
     """It comes and goes, and follows from its last cursor."""
 

@@ -38,6 +38,7 @@ DOCTORED = {
     "a second id without a lost disk": ("kept_is_genuine", "two ids", change("kept t1 c.consumer1", kept_id="a.9")),
     "an unproved order": ("kept_is_genuine", "not proved", change("kept o1 c.consumer1", proved=False)),
     "an order that a disk lost": ("kept_is_not_lost", "log of a", drop("log o1 a.auditor")),
+    "an order that a plain join lacks": ("kept_is_not_lost", "joined client of c", drop("kept o1 c.listener2")),
     "a key's last that never came": ("kept_is_not_lost", "log of c", drop("log k2 c.auditor")),
     "a replaced order that is still held": ("keys_replace", "beside its replacement", K1_HELD),
     "a replaced order that is told last": ("keys_replace", "after its replacement", *K1_LATE),

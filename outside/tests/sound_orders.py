@@ -47,6 +47,7 @@ def add_to(s):
         connect(s, f"{node}.author")
         connect(s, f"{node}.follower", "follow")
         connect(s, f"{node}.consumer")
+        connect(s, f"{node}.listener")
 
     s.t = 50
     send(s, "c.author", "t2")
@@ -90,6 +91,13 @@ def add_to(s):
     s.t = 95
     for client, ref in (("c.follower2", "follow"), ("c.consumer2", None)):
         hear(s, client, "gap", f"gap {client}", ref=ref, reason="expired", devices=["a"], cursor="at e1")
+
+    s.t = 98
+    connect(s, "c.listener2")
+    for client in ("a.listener", "c.listener2"):
+        tell(s, client, "kept", "t2", author="c")
+        for label in LASTING:
+            tell(s, client, "kept", label)
 
     s.t = 100
     s.add("order_calm")
