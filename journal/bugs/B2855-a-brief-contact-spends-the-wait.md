@@ -10,3 +10,5 @@
 The design stays, since it closed five ways in that needed no such timing.
 
 **Test.** `AskBeforeTrustTest.hisOwnBriefContactDoesNotSpendTheWait` is expected to fail.
+
+**Two leads of the same tester.** The deadline is shared by all of a node's groups, so frequent visits in any may keep it short. And a past member whose link never broke is not asked about again, however long ago it was cleared (`Vetter.hasStayed`), as before this design.
